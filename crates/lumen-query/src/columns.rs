@@ -5,11 +5,12 @@ use std::borrow::Cow;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use crate::date_span::visit_members;
 use crate::decimal::Decimal;
 use crate::field::{DATE_ALIAS, Field, LATITUDE_ALIAS, LONGITUDE_ALIAS};
 use crate::inference::is_placeholder;
-use crate::{Members, QueryError, encode_object, get_cell_text, parse_finite_number};
+use crate::{
+    Members, ObservationFields, QueryError, encode_object, get_cell_text, parse_finite_number,
+};
 
 /// The most columns that can be chosen.
 pub const MAX_COLUMN_COUNT: usize = 256;
@@ -93,14 +94,16 @@ impl Column {
         })
     }
 
-    fn project_value<'a>(&self, members: &Members<'a>) -> Option<ProjectedValue<'a>> {
-        let (value, text) = self.field.find_value(members, &|value| {
+    fn project_value<'a>(&self, fields: &'a ObservationFields) -> Option<ProjectedValue<'a>> {
+        let read_value = |value| {
             let text = get_cell_text(value);
             let is_missing = text.trim().is_empty()
                 || (self.declared_type.is_some_and(|it| it != ColumnType::Text)
                     && is_placeholder(&text));
             (!is_missing).then_some((value, text))
-        })?;
+        };
+        let (value, text) =
+            (self.field.0.iter()).find_map(|path| fields.find_value(path, &read_value))?;
         match self.declared_type {
             Some(column_type) => column_type.parse_cell(text).map(ProjectedValue::Converted),
             None => Some(ProjectedValue::Unchanged(value)),
@@ -153,10 +156,8 @@ impl Columns {
     /// A JSON object with one member per column: the first value of its field that is not blank, or
     /// null if it has none or that value lacks the declared type.
     pub fn project_payload(&self, payload: &[u8], timestamp_us: i64) -> Vec<u8> {
-        let adds_date = self.0.iter().any(|column| column.field.has_date_alias());
-        visit_members(payload, timestamp_us, adds_date, |members| {
-            let columns = self.0.iter();
-            encode_object(columns.map(|column| (&*column.name, column.project_value(members))))
-        })
+        let members = Members::from_payload(payload).unwrap_or_default();
+        let fields = ObservationFields::new(&members, timestamp_us);
+        encode_object((self.0.iter()).map(|column| (&*column.name, column.project_value(&fields))))
     }
 }

@@ -2,23 +2,18 @@
 
 use std::fmt;
 
-use jiff::civil::Date;
+use jiff::civil::{Date, Time};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
 
-use crate::dates::{DATE_ORDERS, DateOrder, parse_partial_date, split_time, strip_interval_end};
-use crate::field::{DATE_ALIAS, find_in_members};
-use crate::{ColumnType, Members, get_cell_text};
+use crate::dates::{DateOrder, OFFSET_SECONDS, parse_local_time, parse_zone, strip_interval_end};
 
-/// The usual names of an observation's date, in descending order of precedence.
-const DATE_PATHS: &str = "eventDate|observed_on|observationDate|date|obsDt|dateObserved|\
-    collectionDate|dateCollected|earliestDateCollected|datum|fecha|datetime|\
-    time_observed_at|observed_at|\
-    properties.eventDate|properties.observed_on|properties.date";
-const DATE_PART_PATHS: [&str; 3] = ["year|jaar|jahr", "month|maand|monat", "day|dag"];
-/// The years 0 and 9999 are placeholders.
-const KNOWN_YEARS: std::ops::Range<i16> = 1..9999;
+/// The years 0, 1 and 9999 are placeholders.
+const KNOWN_YEARS: std::ops::Range<i16> = 2..9999;
+/// The offset of every time zone in use is a multiple of this.
+const OFFSET_STEP_US: i64 = 15 * 60 * 1_000_000;
+/// An import dates identical rows one microsecond apart. Beyond this many, a timestamp is no evidence.
+const MAX_ROW_OFFSET_US: i64 = 1000;
 
 /// Consecutive days, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,101 +41,81 @@ mod date_fields {
 }
 
 impl DateSpan {
-    /// Parses a year, a month, a date with an optional time, or an ISO 8601 interval. If day and month
-    /// can be swapped, `timestamp_us` decides when it has one of the two dates; otherwise the span
-    /// includes both.
-    pub fn parse(text: &str, timestamp_us: i64) -> Option<Self> {
-        Self::parse_in_orders(text, timestamp_us, &DATE_ORDERS)
-    }
-
-    fn parse_in_orders(text: &str, timestamp_us: i64, orders: &[DateOrder]) -> Option<Self> {
+    /// Parses a year, a month, a week, a date with an optional time and zone, or an ISO 8601 interval,
+    /// as an import does. `None` if anything else is in `text`.
+    pub(crate) fn parse(text: &str, order: DateOrder) -> Option<Self> {
         let text = text.trim();
-        if let Some((date_text, time_text)) = text.split_at_checked("2024-01-31".len())
-            && (time_text.is_empty()
-                || time_text.starts_with(['T', ' ']) && !time_text.contains('/'))
-            && let Ok(date) = date_text.parse::<Date>()
-        {
-            let (first, last) = (date, date);
-            return KNOWN_YEARS
-                .contains(&date.year())
-                .then_some(Self { first, last });
-        }
-        if !text.starts_with(|character: char| character.is_alphanumeric() || character == '?') {
-            return None;
-        }
         let start_text = strip_interval_end(text);
-        let (date_text, ..) = split_time(start_text)?;
-        let start = Self::parse_date(date_text, timestamp_us, orders)?;
-        let end_text = text[start_text.len()..].trim_start_matches('/');
-        let end_text = end_text.split(['T', ' ']).next()?;
-        if end_text.is_empty() || end_text.contains(':') {
+        let (start, start_time) = Self::parse_single(start_text, order)?;
+        let Some(end_text) = text[start_text.len()..].strip_prefix('/') else {
             return Some(start);
-        }
-        // The end of an interval omits the leading parts that it shares with the start.
-        let shared_length = match end_text.split('-').next()?.len() {
-            4 => 0,
-            _ => date_text.len().checked_sub(end_text.len())?,
         };
-        let end_text = [date_text.get(..shared_length)?, end_text].concat();
-        let last = Self::parse_date(&end_text, timestamp_us, orders)?.last;
+        // The end of an interval omits the leading parts that it shares with the start.
+        let [date_text, end_word] =
+            [start_text, end_text].map(|it| it.split(['T', ' ']).next().unwrap_or(it));
+        let has_no_date = end_word.contains(':') || end_word == end_text && !end_word.contains('-');
+        let last = if start_time.is_some() && has_no_date {
+            // Two digits can be a day, an hour or a minute.
+            let end_text = Some(end_text).filter(|it| it.len() > 2)?;
+            let (_, end_time) = Self::parse_single(&format!("{date_text}T{end_text}"), order)?;
+            match end_time < start_time {
+                true => start.last.tomorrow().ok()?,
+                false => start.last,
+            }
+        } else {
+            let shared_length = match end_word.split('-').next()?.len() {
+                4 => 0,
+                _ => date_text.len().checked_sub(end_word.len())?,
+            };
+            let end_text = [date_text.get(..shared_length)?, end_text].concat();
+            Self::parse_single(&end_text, order)?.0.last
+        };
         (start.first <= last).then_some(Self { last, ..start })
     }
 
-    fn parse_date(text: &str, timestamp_us: i64, orders: &[DateOrder]) -> Option<Self> {
-        let spans = DATE_ORDERS.map(|order| {
-            // No country that separates with periods puts the month first.
-            let is_possible = orders.contains(&order)
-                && (order == DateOrder::DayFirst || text.matches('.').count() != 2);
-            let [first, last] = is_possible.then(|| parse_partial_date(text, order))??.0;
-            KNOWN_YEARS
-                .contains(&first.year())
-                .then_some(Self { first, last })
-        });
-        let [Some(day_first), Some(month_first)] = spans else {
-            return spans[0].or(spans[1]);
-        };
-        let timestamp = jiff::Timestamp::from_microsecond(timestamp_us);
-        let utc_date = timestamp.map_or(Date::MIN, |time| TimeZone::UTC.to_datetime(time).date());
-        // The local date differs from that in UTC by at most a day.
-        let has_timestamp =
-            |span: &Self| span.first.duration_until(utc_date).as_hours().abs() <= 24;
-        let union = Self {
-            first: day_first.first.min(month_first.first),
-            last: day_first.last.max(month_first.last),
-        };
-        let confirmed = [day_first, month_first].into_iter().find(has_timestamp);
-        Some(confirmed.unwrap_or(union))
+    fn parse_single(text: &str, order: DateOrder) -> Option<(Self, Option<Time>)> {
+        if !text.starts_with(|character: char| character.is_alphanumeric() || character == '?') {
+            return None;
+        }
+        let ([first, last], time, zone_text) = parse_local_time(text, order)?;
+        // The local calendar needs no offset, so a name is not looked up: peers have different databases.
+        let is_name = zone_text.starts_with(|it: char| it.is_alphabetic() || it == '[')
+            && !zone_text.contains(char::is_whitespace);
+        let is_whole = is_name || parse_zone(zone_text, &TimeZone::UTC).is_some();
+        (is_whole && KNOWN_YEARS.contains(&first.year())).then_some((Self { first, last }, time))
     }
 
-    /// The value of `@date`: the first usual column with a date, or else `year`, `month` and `day`.
-    pub fn from_members(members: &Members, timestamp_us: i64) -> Option<Self> {
-        let find_date = |path| {
-            // Every language with this name for a date puts the day first.
-            let orders = if path == "datum" {
-                &[DateOrder::DayFirst][..]
-            } else {
-                &DATE_ORDERS
-            };
-            let parse_value =
-                |value| Self::parse_in_orders(&get_cell_text(value), timestamp_us, orders);
-            find_in_members(members, path, &parse_value)
-        };
-        DATE_PATHS.split('|').find_map(find_date).or_else(|| {
-            let parse_part = |value| {
-                let text = get_cell_text(value);
-                let is_month_name = text.len() >= 3 && text.chars().all(char::is_alphabetic);
-                match ColumnType::Integer.parse_cell(text.clone()) {
-                    Some(crate::Cell::Integer(number)) => Some(number.to_string()),
-                    _ => is_month_name.then(|| text.into()),
-                }
-            };
-            let parts = DATE_PART_PATHS.iter().map_while(|paths| {
-                (paths.split('|')).find_map(|path| find_in_members(members, path, &parse_part))
-            });
-            let parts = Vec::from_iter(parts);
-            parts.first().filter(|year| year.len() == 4)?;
-            Self::parse_date(&parts.join(" "), timestamp_us, &DATE_ORDERS)
-        })
+    /// How far `time` on the first day is ahead of `timestamp_us`, as the offset of a zone would be.
+    fn compute_offset_us(&self, time: Time, timestamp_us: i64) -> Option<i64> {
+        let local = TimeZone::UTC.to_timestamp(self.first.to_datetime(time));
+        local.ok()?.as_microsecond().checked_sub(timestamp_us)
+    }
+
+    /// Whether an import has evidently derived `timestamp_us` from `time` on the first day, in any zone.
+    /// A time of publication can be on that day too, but has arbitrary minutes and microseconds.
+    pub(crate) fn starts_at(&self, time: Time, timestamp_us: i64) -> bool {
+        self.compute_offset_us(time, timestamp_us)
+            .is_some_and(|offset_us| {
+                let row_offset_us =
+                    (OFFSET_STEP_US - offset_us.rem_euclid(OFFSET_STEP_US)) % OFFSET_STEP_US;
+                let offset_seconds = i32::try_from(offset_us / 1_000_000);
+                row_offset_us <= MAX_ROW_OFFSET_US
+                    && offset_seconds.is_ok_and(|it| OFFSET_SECONDS.contains(&it))
+            })
+    }
+
+    /// Whether `timestamp_us` can be on the first day in some zone. This only saves work.
+    pub(crate) fn is_near(&self, timestamp_us: i64) -> bool {
+        let offset_us = self.compute_offset_us(Time::midnight(), timestamp_us);
+        offset_us.is_some_and(|it| it.unsigned_abs() < 2 * 86_400_000_000)
+    }
+
+    /// The shortest span that includes both.
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self {
+            first: self.first.min(other.first),
+            last: self.last.max(other.last),
+        }
     }
 
     /// `None` if the days lie partly inside `bounds`.
@@ -168,23 +143,4 @@ impl fmt::Display for DateSpan {
             write!(formatter, "{first}/{last}")
         }
     }
-}
-
-/// Calls `visit` with the members of `payload`, none unless it is a JSON object. With `adds_date`, the
-/// member `@date` has the observation's date.
-pub(crate) fn visit_members<T>(
-    payload: &[u8],
-    timestamp_us: i64,
-    adds_date: bool,
-    visit: impl FnOnce(&Members) -> T,
-) -> T {
-    let date: Box<RawValue>;
-    let mut members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
-    if adds_date {
-        let text = DateSpan::from_members(&members, timestamp_us).map(|span| span.to_string());
-        date = to_raw_value(&text).expect("a text is JSON");
-        members.0.retain(|(name, _)| name != DATE_ALIAS);
-        members.0.push((DATE_ALIAS.into(), &date));
-    }
-    visit(&members)
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
-use jiff::civil::{Date, DateTime, Time};
+use jiff::civil::{Date, DateTime, Time, Weekday};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ const MONTH_NAME_FORMATS: [&str; 4] = ["%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %
 const TIME_FORMATS: [&str; 4] = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
 const OFFSET_FORMATS: [&str; 3] = ["%:z", "%z", "%:::z"];
 /// The offsets that time zones have.
-const OFFSET_SECONDS: RangeInclusive<i32> = -12 * 3600..=14 * 3600;
+pub(crate) const OFFSET_SECONDS: RangeInclusive<i32> = -12 * 3600..=14 * 3600;
 const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday";
 /// Collections write months as Roman numerals, as in `14.VI.1987`.
 const ROMAN_MONTHS: &str = "I II III IV V VI VII VIII IX X XI XII";
@@ -55,7 +55,7 @@ pub fn parse_timestamp<'a>(
     default_zone: &TimeZone,
 ) -> Result<jiff::Timestamp, DateError<'a>> {
     let text = strip_interval_end(text);
-    let (time, zone_text) = parse_local_time(text, order).ok_or(DateError::Malformed)?;
+    let (time, zone_text) = parse_start(text, order).ok_or(DateError::Malformed)?;
     apply_zone(time, zone_text, default_zone)
 }
 
@@ -79,7 +79,7 @@ pub fn parse_unambiguous_timestamp<'a>(
         })
     });
     let has_other_offset = |(time, _)| default_zone.to_datetime(timestamp) != time;
-    match may_be_range && parse_local_time(text, order).is_some_and(has_other_offset) {
+    match may_be_range && parse_start(text, order).is_some_and(has_other_offset) {
         true => Err(DateError::OffsetOrRange),
         false => Ok(timestamp),
     }
@@ -149,12 +149,23 @@ fn split_meridiem(text: &str) -> Option<(&str, &str)> {
     (!suffix.starts_with(char::is_alphabetic)).then(|| (&text[..1], suffix))
 }
 
-/// Also returns the text after the time.
-fn parse_local_time(text: &str, order: DateOrder) -> Option<(DateTime, &str)> {
+/// Returns the first and last day that `text` can mean, its time if its day is known, and the text after that.
+pub(crate) fn parse_local_time(
+    text: &str,
+    order: DateOrder,
+) -> Option<([Date; 2], Option<Time>, &str)> {
     let (date_text, time, zone_text) = split_time(text)?;
-    let ([date, _], is_day_known) = parse_partial_date(date_text, order)?;
-    let time = time.filter(|_| is_day_known).unwrap_or(Time::midnight());
-    Some((date.to_datetime(time), zone_text))
+    let (days, is_day_known) = parse_partial_date(date_text, order)?;
+    Some((days, time.filter(|_| is_day_known), zone_text))
+}
+
+/// Also returns the text after the time.
+fn parse_start(text: &str, order: DateOrder) -> Option<(DateTime, &str)> {
+    let ([date, _], time, zone_text) = parse_local_time(text, order)?;
+    Some((
+        date.to_datetime(time.unwrap_or(Time::midnight())),
+        zone_text,
+    ))
 }
 
 /// An abbreviation such as `CST` has several meanings, so it counts only if `default_zone` uses it.
@@ -230,7 +241,21 @@ pub fn has_unknown_year(text: &str) -> bool {
 }
 
 /// Returns the first and last day that `text` can mean, and whether it has no placeholder.
-pub(crate) fn parse_partial_date(text: &str, order: DateOrder) -> Option<([Date; 2], bool)> {
+fn parse_partial_date(text: &str, order: DateOrder) -> Option<([Date; 2], bool)> {
+    // Most dates have this form, and a holder parses that of every record.
+    if let [_, _, _, _, b'-', _, _, b'-', _, _] = text.as_bytes()
+        && let Ok(date) = text.parse()
+    {
+        return Some(([date; 2], true));
+    }
+    // In `2024 -9 -9`, these are codes for missing values, and no separators.
+    let is_negative = |word: &str| {
+        word.strip_prefix('-')
+            .is_some_and(|it| it.starts_with(is_digit))
+    };
+    if text.split_whitespace().any(is_negative) {
+        return None;
+    }
     let mut parts = split_date(text);
     if parts.len() == 4 && is_weekday(parts[0]) {
         parts.remove(0);
@@ -282,6 +307,7 @@ pub(crate) fn parse_partial_date(text: &str, order: DateOrder) -> Option<([Date;
         let date = parse_with_substitute("")?;
         let last_day = match given_part_count {
             1 => date.last_of_year(),
+            2 if parts[1].starts_with('W') => date.nth_weekday(1, Weekday::Sunday).ok()?,
             2 => date.last_of_month(),
             _ => date,
         };

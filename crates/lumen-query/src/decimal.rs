@@ -2,11 +2,13 @@
 
 use std::cmp::Ordering;
 
+use serde::{Deserialize, Serialize};
+
 use crate::number::{MAX_EXACT_DIGIT_COUNT, parse_number_with};
 use crate::parse_finite_number;
 
 /// The number `sign * 0.digits * 10^exponent`, within the range of an `f64`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Decimal {
     /// -1, 0 or 1.
     sign: i8,
@@ -64,6 +66,11 @@ impl Decimal {
         let scale = 10_i128.checked_pow(zero_count.try_into().ok()?)?;
         let magnitude = scale.checked_mul(self.digits.parse().ok()?)?;
         (magnitude * i128::from(self.sign)).try_into().ok()
+    }
+
+    /// The digits beyond those of the shortest form of any `f64`.
+    pub fn count_excess_digits(&self) -> usize {
+        self.digits.len().saturating_sub(MAX_EXACT_DIGIT_COUNT + 2)
     }
 
     /// Whether printing the nearest `f64` restores every digit.

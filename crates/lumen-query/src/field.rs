@@ -12,25 +12,9 @@ const MAX_PATH_BYTES: usize = 256;
 pub(crate) const SPECIES_ALIAS: &str = "@species";
 pub(crate) const LATITUDE_ALIAS: &str = "@latitude";
 pub(crate) const LONGITUDE_ALIAS: &str = "@longitude";
-/// It stays a path, whose member [`visit_members`](crate::date_span::visit_members) adds.
 pub(crate) const DATE_ALIAS: &str = "@date";
-
-/// The usual names of three fields, in the order in which a column prefers them.
-const ALIASES: [(&str, &str); 3] = [
-    (
-        SPECIES_ALIAS,
-        "species|scientificName|taxonName|taxon.name|Wetenschappelijke naam|\
-         properties.species|properties.scientificName",
-    ),
-    (
-        LATITUDE_ALIAS,
-        "decimalLatitude|latitude|lat|geometry.coordinates.1",
-    ),
-    (
-        LONGITUDE_ALIAS,
-        "decimalLongitude|longitude|lon|lng|long|geometry.coordinates.0",
-    ),
-];
+/// [`ObservationFields`](crate::ObservationFields) resolves these paths.
+const ALIASES: [&str; 4] = [SPECIES_ALIAS, LATITUDE_ALIAS, LONGITUDE_ALIAS, DATE_ALIAS];
 
 /// Alternative paths to one value. A path joins the names of nested members, or the indexes of array
 /// elements, with periods.
@@ -40,11 +24,7 @@ pub(crate) struct Field(pub Vec<String>);
 impl Field {
     /// Parses paths or aliases that are separated by `|`.
     pub fn parse(text: &str) -> Result<Self, QueryError> {
-        let paths = text.split('|').map(str::trim).flat_map(|path| {
-            let alias = ALIASES.iter().find(|(alias, _)| *alias == path);
-            alias.map_or(path, |(_, paths)| paths).split('|')
-        });
-        let field = Self(paths.map(String::from).collect());
+        let field = Self(text.split('|').map(|path| path.trim().into()).collect());
         field.check_paths()?;
         Ok(field)
     }
@@ -52,15 +32,7 @@ impl Field {
     /// The name of the column that `text` selects: its first path, or its first alias without `@`.
     pub fn get_column_name(text: &str) -> &str {
         let path = text.split('|').next().unwrap_or(text).trim();
-        let is_alias = path == DATE_ALIAS || ALIASES.iter().any(|(alias, _)| *alias == path);
-        &path[usize::from(is_alias)..]
-    }
-
-    /// The name by which a user knows the field: its alias, or else its paths.
-    pub fn format_name(&self) -> String {
-        let paths = self.0.join("|");
-        let alias = ALIASES.iter().find(|(_, other)| *other == paths);
-        alias.map_or(paths, |(alias, _)| alias.to_string())
+        &path[usize::from(ALIASES.contains(&path))..]
     }
 
     pub fn has_date_alias(&self) -> bool {
@@ -89,19 +61,9 @@ impl Field {
         }
         Ok(())
     }
-
-    /// The first result of `map_value` for a value of the field, in the order of the paths.
-    pub fn find_value<'a, T>(
-        &self,
-        members: &Members<'a>,
-        map_value: &impl Fn(&'a RawValue) -> Option<T>,
-    ) -> Option<T> {
-        self.0
-            .iter()
-            .find_map(|path| find_in_members(members, path, map_value))
-    }
 }
 
+/// The first result of `map_value` for a value at `path`.
 pub(crate) fn find_in_members<'a, T>(
     members: &Members<'a>,
     path: &str,
@@ -150,7 +112,7 @@ pub(crate) fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
 }
 
 /// What follows `name` in `path`, ignoring ASCII case, spaces and underscores.
-fn strip_name<'a>(path: &'a str, name: &str) -> Option<&'a str> {
+pub(crate) fn strip_name<'a>(path: &'a str, name: &str) -> Option<&'a str> {
     let is_significant = |byte: &u8| !matches!(byte, b' ' | b'_');
     let mut path_bytes = path.bytes();
     for byte in name.bytes().filter(is_significant) {

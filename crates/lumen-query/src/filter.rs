@@ -1,64 +1,27 @@
-//! Conditions on the fields of a payload, in the form that is sent to holders.
+//! Conditions on the fields of a payload. Holders and readers evaluate the same filter.
 //!
-//! Their evaluation is part of the wire version: a reader discards a page with a record that it would not select.
+//! Its evaluation is part of the wire version: a reader discards a page with a record that it would not select.
 
-use std::cell::{Cell, LazyCell};
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use unicode_normalization::UnicodeNormalization;
 
-use crate::date_span::visit_members;
 use crate::field::{Field, parse_array};
-use crate::inference::is_placeholder;
-use crate::number::parse_quantity;
-use crate::{DateSpan, Members, QueryError, get_cell_text, parse_finite_number};
+use crate::predicate::{Predicate, evaluate_predicates};
+use crate::{Members, ObservationFields, QueryError};
 
-/// The most field names in a filter, with aliases expanded.
+/// The most field names in a filter.
 pub const MAX_FILTER_PATH_COUNT: usize = 64;
 /// The most values and ranges in a filter.
 pub const MAX_FILTER_VALUE_COUNT: usize = 256;
 /// The most bytes of all field names and values in a filter.
 pub const MAX_FILTER_TEXT_BYTES: usize = 8192;
 
-/// A test of one value. Its texts are normalized, and its numbers are finite.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Predicate {
-    /// The value is `text`, or another spelling of `quantity`.
-    Equals { text: String, quantity: Option<f64> },
-    /// The value is these words, or continues after them with a space.
-    StartsWithWords(String),
-    /// The value is a number from `min` to `max`, inclusive.
-    InRange { min: f64, max: f64 },
-    /// All days of the value are among these.
-    InDateSpan(DateSpan),
-    /// The value is not blank.
-    IsPresent,
-}
-
-impl Predicate {
-    pub fn from_value(value: &str) -> Self {
-        let text = normalize_text(value);
-        let quantity = parse_quantity(&text);
-        Self::Equals { text, quantity }
-    }
-
-    fn get_text(&self) -> &str {
-        match self {
-            Self::Equals { text, .. } | Self::StartsWithWords(text) => text,
-            _ => "",
-        }
-    }
-
-    fn has_finite_numbers(&self) -> bool {
-        match self {
-            Self::Equals { quantity, .. } => quantity.is_none_or(f64::is_finite),
-            Self::InRange { min, max } => min.is_finite() && max.is_finite(),
-            _ => true,
-        }
-    }
-}
+/// An array below this path is a position of a GeoJSON line or polygon, and no list of alternatives.
+const GEOJSON_COORDINATE_PREFIX: &str = "geometry.coordinates.";
 
 /// Holds if any value of `field` satisfies any of the `predicates`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,45 +32,39 @@ pub(crate) struct Condition {
 
 impl Condition {
     /// `None` if the payload has no value that the predicates can decide.
-    fn evaluate(&self, members: &Members, timestamp_us: i64) -> Option<bool> {
+    fn evaluate(&self, fields: &ObservationFields) -> Option<bool> {
         let result = Cell::new(None);
-        let matches_scalar = |value: &RawValue| {
-            result.set(result.get().max(self.evaluate_scalar(value, timestamp_us)));
-            result.get() == Some(true)
-        };
-        self.field.find_value(members, &|value| {
-            match parse_array(value) {
-                Some(elements) => elements.into_iter().any(matches_scalar),
-                None => matches_scalar(value),
-            }
-            .then_some(())
+        self.field.0.iter().find_map(|path| {
+            let matches_scalar = |value: &RawValue| {
+                let parse_days = |text: &str| fields.parse_days(path, text);
+                let decision = evaluate_predicates(&self.predicates, value, parse_days);
+                result.set(result.get().max(decision));
+                decision == Some(true)
+            };
+            fields.find_value(path, &|value| {
+                match parse_array(value).filter(|_| !path.starts_with(GEOJSON_COORDINATE_PREFIX)) {
+                    Some(elements) => elements.into_iter().any(matches_scalar),
+                    None => matches_scalar(value),
+                }
+                .then_some(())
+            })
         });
         result.get()
     }
-
-    fn evaluate_scalar(&self, value: &RawValue, timestamp_us: i64) -> Option<bool> {
-        let cell = get_cell_text(value);
-        let normalized = LazyCell::new(|| normalize_text(&cell));
-        let cell_quantity = LazyCell::new(|| parse_quantity(&normalized));
-        let number = LazyCell::new(|| parse_finite_number(&cell));
-        let days = LazyCell::new(|| DateSpan::parse(&cell, timestamp_us));
-        let is_present = !cell.trim().is_empty();
-        let decide =
-            |matches: bool| (matches || is_present && !is_placeholder(&cell)).then_some(matches);
-        let results = self.predicates.iter().map(|predicate| match predicate {
-            Predicate::Equals { text, quantity } => {
-                decide(*normalized == *text || (quantity.is_some() && *cell_quantity == *quantity))
-            }
-            Predicate::StartsWithWords(words) => decide(starts_with_words(&normalized, words)),
-            Predicate::InRange { min, max } => number.map(|number| (*min..=*max).contains(&number)),
-            Predicate::InDateSpan(bounds) => days.as_ref()?.is_within(*bounds),
-            Predicate::IsPresent => decide(is_present),
-        });
-        results.max().flatten()
-    }
 }
 
-/// For each condition of a [`Filter`], the number of records without a value that it can decide.
+/// The spellings of a name are alternatives, unless several are separate members, such as `n` and `N`.
+fn evaluate_spellings(conditions: &[Condition], fields: &ObservationFields) -> Option<bool> {
+    let exactly_named = conditions.iter().filter(|condition| {
+        (fields.members().0.iter()).any(|(name, _)| condition.field.0.iter().any(|it| it == name))
+    });
+    if conditions.len() == 1 || exactly_named.clone().count() < 2 {
+        return conditions.iter().map(|it| it.evaluate(fields)).max()?;
+    }
+    exactly_named.map(|it| it.evaluate(fields)).min()?
+}
+
+/// For each field of a [`Filter`], the number of records without a value that it can decide.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissingCounts(pub Vec<u32>);
 
@@ -121,30 +78,29 @@ impl MissingCounts {
     }
 }
 
-/// Conditions that a payload must all satisfy. [`FilterOptions`](crate::FilterOptions) builds one.
+/// The fields that a payload must all match, each with the conditions on the spellings of its name.
+/// [`FilterOptions`](crate::FilterOptions) builds one.
 ///
 /// Cloning is cheap. Deserialization enforces the limits, so that they bound the work per record also
 /// for a filter from another peer.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(transparent)]
-pub struct Filter(Arc<[Condition]>);
+pub struct Filter(Arc<[Vec<Condition>]>);
 
 // `Filter::new` refuses NaN.
 impl Eq for Filter {}
 
 impl Filter {
-    pub(crate) fn new(conditions: Vec<Condition>) -> Result<Self, QueryError> {
-        let paths = conditions.iter().flat_map(|condition| &condition.field.0);
-        let predicates = conditions
-            .iter()
-            .flat_map(|condition| &condition.predicates);
-        let texts =
-            (paths.clone().map(String::as_str)).chain(predicates.clone().map(Predicate::get_text));
+    pub(crate) fn new(groups: Vec<Vec<Condition>>) -> Result<Self, QueryError> {
+        let conditions = groups.iter().flatten();
+        let paths = conditions.clone().flat_map(|it| &it.field.0);
+        let predicates = conditions.clone().flat_map(|it| &it.predicates);
+        let lengths = (paths.clone().map(String::len))
+            .chain(predicates.clone().map(Predicate::count_text_bytes));
         for (count, max_count, unit) in [
-            (conditions.len(), MAX_FILTER_PATH_COUNT, "conditions"),
             (paths.count(), MAX_FILTER_PATH_COUNT, "field names"),
             (predicates.clone().count(), MAX_FILTER_VALUE_COUNT, "values"),
-            (texts.map(str::len).sum(), MAX_FILTER_TEXT_BYTES, "bytes"),
+            (lengths.sum(), MAX_FILTER_TEXT_BYTES, "bytes"),
         ] {
             if count > max_count {
                 return Err(QueryError(format!(
@@ -155,13 +111,17 @@ impl Filter {
         if !predicates.clone().all(Predicate::has_finite_numbers) {
             return Err(QueryError("a number of the filter is not finite".into()));
         }
-        for condition in &conditions {
+        // The limit of names then bounds the conditions too.
+        if groups.iter().any(Vec::is_empty) || conditions.clone().any(|it| it.field.0.is_empty()) {
+            return Err(QueryError("a condition of the filter has no field".into()));
+        }
+        for condition in conditions {
             condition.field.check_paths()?;
         }
-        Ok(Self(conditions.into()))
+        Ok(Self(groups.into()))
     }
 
-    /// Whether `payload` is a JSON object that satisfies every condition. A missing field satisfies none.
+    /// Whether `payload` is a JSON object that matches in every field. A missing field does not match.
     /// The record's `timestamp_us` only decides the order of day and month in a date.
     pub fn matches_payload(&self, payload: &[u8], timestamp_us: i64) -> bool {
         self.match_and_count(payload, timestamp_us, &mut MissingCounts::default())
@@ -174,22 +134,25 @@ impl Filter {
         timestamp_us: i64,
         counts: &mut MissingCounts,
     ) -> bool {
-        visit_members(payload, timestamp_us, self.has_date_alias(), |members| {
-            let mut matches = true;
-            for (index, condition) in self.0.iter().enumerate() {
-                let result = condition.evaluate(members, timestamp_us);
-                if result.is_none() {
-                    counts.0.resize(self.0.len(), 0);
-                    counts.0[index] += 1;
-                }
-                matches &= result == Some(true);
+        let members = Members::from_payload(payload).unwrap_or_default();
+        let fields = ObservationFields::new(&members, timestamp_us);
+        let mut matches = true;
+        for (index, conditions) in self.0.iter().enumerate() {
+            let result = evaluate_spellings(conditions, &fields);
+            if result.is_none() {
+                counts.0.resize(self.0.len(), 0);
+                counts.0[index] += 1;
             }
-            matches
-        })
+            matches &= result == Some(true);
+        }
+        matches
     }
 
-    pub(crate) fn has_date_alias(&self) -> bool {
-        self.0.iter().any(|it| it.field.has_date_alias())
+    /// The name of each filtered field, with its count among `counts`.
+    pub fn name_missing_counts(&self, counts: &MissingCounts) -> BTreeMap<String, u64> {
+        let names = self.0.iter().map(|group| group[0].field.0.join("|"));
+        let counts = counts.0.iter().map(|&count| count.into());
+        names.zip(counts.chain(std::iter::repeat(0))).collect()
     }
 }
 
@@ -197,19 +160,4 @@ impl<'de> Deserialize<'de> for Filter {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::new(Vec::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
-}
-
-pub(crate) fn starts_with_words(text: &str, words: &str) -> bool {
-    text.strip_prefix(words)
-        .is_some_and(|remainder| remainder.is_empty() || remainder.starts_with(' '))
-}
-
-/// Removes differences in case, in whitespace and in the encoding of accents.
-pub(crate) fn normalize_text(text: &str) -> String {
-    let text = text.trim();
-    if text.bytes().all(|byte| matches!(byte, b' '..=b'~')) && !text.contains("  ") {
-        return text.to_ascii_lowercase();
-    }
-    let text: String = text.nfkc().flat_map(char::to_lowercase).collect();
-    Vec::from_iter(text.split_whitespace()).join(" ")
 }

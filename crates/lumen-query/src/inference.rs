@@ -16,6 +16,11 @@ pub(crate) fn is_placeholder(text: &str) -> bool {
         .any(|word| text.trim().eq_ignore_ascii_case(word))
 }
 
+/// Whether `text` is blank or a placeholder.
+pub(crate) fn is_missing(text: &str) -> bool {
+    text.trim().is_empty() || is_placeholder(text)
+}
+
 /// The kinds of value that a column has had.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TypeInference {

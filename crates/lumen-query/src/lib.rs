@@ -1,7 +1,6 @@
 //! Filters and column choices for JSON payloads. This crate performs no I/O.
 //!
-//! Holders evaluate a [`Filter`], and the reader applies an [`ExactFilter`] to its matches.
-//! [`Columns`] apply only after the signature, which covers the whole
+//! Holders evaluate a [`Filter`]. [`Columns`] apply only after the signature, which covers the whole
 //! payload, is verified.
 //!
 //! ```
@@ -19,7 +18,6 @@ mod columns;
 mod date_span;
 pub mod dates;
 mod decimal;
-mod exact_filter;
 mod field;
 mod filter;
 mod inference;
@@ -27,10 +25,10 @@ mod members;
 mod number;
 mod observation;
 mod options;
+mod predicate;
 
 pub use columns::{Cell, ColumnType, Columns, MAX_COLUMN_COUNT};
 pub use date_span::DateSpan;
-pub use exact_filter::ExactFilter;
 pub use filter::{
     Filter, MAX_FILTER_PATH_COUNT, MAX_FILTER_TEXT_BYTES, MAX_FILTER_VALUE_COUNT, MissingCounts,
 };

@@ -3,11 +3,12 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
+use crate::dates::DateOrder;
 use crate::decimal::Decimal;
-use crate::exact_filter::{ComparedValue, ExactCondition, ExactPredicate, fold_case};
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS};
-use crate::filter::normalize_text;
-use crate::{DateSpan, ExactFilter, Filter, MAX_FILTER_VALUE_COUNT, QueryError};
+use crate::filter::Condition;
+use crate::predicate::{ComparedValue, Predicate, normalize_text};
+use crate::{DateSpan, Filter, MAX_FILTER_VALUE_COUNT, QueryError};
 
 /// A filter as the command line and the HTTP API take it. A record must match each field that is
 /// named, with any of the values or ranges given for that field.
@@ -24,15 +25,8 @@ pub struct FilterOptions {
 }
 
 impl FilterOptions {
-    /// The filter for holders; `None` if no option is set.
-    pub fn build_filter(&self) -> Result<Option<Filter>, QueryError> {
-        Ok(self
-            .build_exact_filter()?
-            .map(|filter| filter.get_holder_filter()))
-    }
-
     /// `None` if no option is set.
-    pub fn build_exact_filter(&self) -> Result<Option<ExactFilter>, QueryError> {
+    pub fn build_filter(&self) -> Result<Option<Filter>, QueryError> {
         let value_count = self.species.len() + self.equalities.len() + self.ranges.len();
         if value_count > MAX_FILTER_VALUE_COUNT {
             return Err(QueryError(format!(
@@ -54,7 +48,7 @@ impl FilterOptions {
             conditions.extend(area.map(|condition| vec![condition]));
         }
         (!conditions.is_empty())
-            .then(|| ExactFilter::new(conditions))
+            .then(|| Filter::new(conditions))
             .transpose()
     }
 }
@@ -66,25 +60,24 @@ fn name_option(option: &str, text: &str, cause: QueryError) -> QueryError {
 
 /// Adds the predicate of `text` to the condition on its field.
 fn add_option(
-    groups: &mut Vec<Vec<ExactCondition>>,
+    groups: &mut Vec<Vec<Condition>>,
     option: &str,
     text: &str,
-    parse_option: fn(&str) -> Result<(Field, ExactPredicate), QueryError>,
+    parse_option: fn(&str) -> Result<(Field, Predicate), QueryError>,
 ) -> Result<(), QueryError> {
     let (field, predicate) =
         parse_option(text).map_err(|error| name_option(option, text, error))?;
     // The author of `year=2000..` and `year=..2010` expects their intersection.
-    let overlaps_predicate = |other: &ExactPredicate| match (other, &predicate) {
-        (ExactPredicate::InRange { min, max }, ExactPredicate::InRange { min: from, max: to }) => {
+    let overlaps_predicate = |other: &Predicate| match (other, &predicate) {
+        (Predicate::InRange { min, max }, Predicate::InRange { min: from, max: to }) => {
             min <= to && from <= max
         }
-        (ExactPredicate::InDateSpan(days), ExactPredicate::InDateSpan(other_days)) => {
+        (Predicate::InDateSpan(days), Predicate::InDateSpan(other_days)) => {
             days.overlaps(*other_days)
         }
         _ => false,
     };
-    let overlaps_condition =
-        |other: &ExactCondition| other.predicates.iter().any(overlaps_predicate);
+    let overlaps_condition = |other: &Condition| other.predicates.iter().any(overlaps_predicate);
     if let Some(condition) = groups
         .iter_mut()
         .flatten()
@@ -100,7 +93,7 @@ fn add_option(
     let group = (groups.iter_mut()).find(|group| {
         group[0].field.is_spelling_of(&field) && !group.iter().any(overlaps_condition)
     });
-    let condition = ExactCondition {
+    let condition = Condition {
         field,
         predicates: vec![predicate],
     };
@@ -117,10 +110,10 @@ fn check_option(is_valid: bool, cause: &str) -> Result<(), QueryError> {
         .ok_or_else(|| QueryError(cause.into()))
 }
 
-fn parse_species(name: &str) -> Result<(Field, ExactPredicate), QueryError> {
-    let words = fold_case(normalize_text(name));
+fn parse_species(name: &str) -> Result<(Field, Predicate), QueryError> {
+    let words = normalize_text(name);
     check_option(!words.is_empty(), "the name is empty")?;
-    let predicate = ExactPredicate::StartsWithWords(words);
+    let predicate = Predicate::StartsWithWords(words);
     Ok((Field::parse(SPECIES_ALIAS)?, predicate))
 }
 
@@ -132,7 +125,7 @@ fn split_assignment<'a>(text: &'a str, usage: &str) -> Result<(Field, &'a str), 
     Ok((Field::parse(name)?, value.trim()))
 }
 
-fn parse_equality(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
+fn parse_equality(text: &str) -> Result<(Field, Predicate), QueryError> {
     let usage = "expected FIELD=VALUE; to compare numbers or dates, use range FIELD=MIN..MAX";
     let (field, value) = split_assignment(text, usage)?;
     check_option(!value.is_empty(), "the value is empty")?;
@@ -144,29 +137,30 @@ fn parse_equality(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
         let days = parse_iso_date(value).ok_or_else(|| {
             QueryError("expected a date such as 2024, 2024-05 or 2024-05-31".into())
         })?;
-        return Ok((field, ExactPredicate::InDateSpan(days)));
+        return Ok((field, Predicate::InDateSpan(days)));
     }
-    Ok((field, ExactPredicate::Equals(ComparedValue::parse(value))))
+    Ok((field, Predicate::Equals(ComparedValue::parse(value))))
 }
 
-fn parse_range(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
+fn parse_range(text: &str) -> Result<(Field, Predicate), QueryError> {
     let usage = "expected FIELD=MIN..MAX, FIELD=MIN.. or FIELD=..MAX, with numbers or dates such as 2024-05-31 as bounds";
     let (field, value) = split_assignment(text, usage)?;
     let Some((min, max)) = parse_bounds(value).filter(|_| !field.has_date_alias()) else {
         let days = parse_date_bounds(value).ok_or_else(|| QueryError(usage.into()))?;
         check_option(days.first <= days.last, "MIN is after MAX")?;
-        return Ok((field, ExactPredicate::InDateSpan(days)));
+        return Ok((field, Predicate::InDateSpan(days)));
     };
     check_option(
         min <= max,
         "MIN is above MAX; to cross the antimeridian, use area",
     )?;
-    Ok((field, ExactPredicate::InRange { min, max }))
+    Ok((field, Predicate::InRange { min, max }))
 }
 
 /// Accepts only `YYYY`, `YYYY-MM` and `YYYY-MM-DD`, so that no bound is ambiguous or has an ignored time.
 fn parse_iso_date(text: &str) -> Option<DateSpan> {
-    DateSpan::parse(text, 0).filter(|days| days.to_string() == text.trim() && !text.contains('/'))
+    DateSpan::parse(text, DateOrder::DayFirst)
+        .filter(|days| days.to_string() == text.trim() && !text.contains('/'))
 }
 
 fn parse_date_bounds(text: &str) -> Option<DateSpan> {
@@ -194,7 +188,7 @@ fn parse_bounds(text: &str) -> Option<(Decimal, Decimal)> {
     Some((parse_bound(min, f64::MIN)?, parse_bound(max, f64::MAX)?))
 }
 
-fn parse_area(text: &str) -> Result<[ExactCondition; 2], QueryError> {
+fn parse_area(text: &str) -> Result<[Condition; 2], QueryError> {
     let bounds: Option<Vec<_>> = text.splitn(5, ',').map(Decimal::parse).collect();
     let Some([west, south, east, north]) = bounds.as_deref() else {
         let usage = "expected WEST,SOUTH,EAST,NORTH in degrees, as in 2.5,49.5,6.4,51.5";
@@ -215,11 +209,11 @@ fn parse_area(text: &str) -> Result<[ExactCondition; 2], QueryError> {
         false => vec![(west, &max_longitude), (&min_longitude, east)],
     };
     let build_condition = |alias, ranges: Vec<(&Decimal, &Decimal)>| {
-        let build_predicate = |(min, max): (&Decimal, &Decimal)| ExactPredicate::InRange {
+        let build_predicate = |(min, max): (&Decimal, &Decimal)| Predicate::InRange {
             min: min.clone(),
             max: max.clone(),
         };
-        Ok(ExactCondition {
+        Ok(Condition {
             field: Field::parse(alias)?,
             predicates: ranges.into_iter().map(build_predicate).collect(),
         })

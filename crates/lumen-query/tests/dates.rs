@@ -1,23 +1,22 @@
 //! `@date`, ranges of dates, and the counts of missing values.
 
-use lumen_query::{Columns, ExactFilter, FilterOptions, MissingCounts, QueryError};
+use lumen_query::{Columns, Filter, FilterOptions, MissingCounts, QueryError};
 
 const MAY_3_2024_US: i64 = 1_714_694_400_000_000;
 
-fn build_filter(ranges: &[&str], equalities: &[&str]) -> Result<ExactFilter, QueryError> {
+fn build_filter(ranges: &[&str], equalities: &[&str]) -> Result<Filter, QueryError> {
     let options = FilterOptions {
         ranges: ranges.iter().map(|&text| text.into()).collect(),
         equalities: equalities.iter().map(|&text| text.into()).collect(),
         ..Default::default()
     };
-    Ok(options.build_exact_filter()?.unwrap())
+    Ok(options.build_filter()?.unwrap())
 }
 
 /// `None` if the payload counts as lacking a value.
-fn evaluate_filter(filter: &ExactFilter, payload: &str) -> Option<bool> {
+fn evaluate_filter(filter: &Filter, payload: &str) -> Option<bool> {
     let mut counts = MissingCounts::default();
-    let matches = (filter.get_holder_filter()).match_and_count(payload.as_bytes(), 0, &mut counts);
-    assert_eq!(filter.matches_payload(payload.as_bytes(), 0), matches);
+    let matches = filter.match_and_count(payload.as_bytes(), 0, &mut counts);
     counts.0.is_empty().then_some(matches)
 }
 
@@ -43,6 +42,30 @@ fn date_column_is_iso_8601_for_each_usual_spelling() {
         (r#""year":2024,"month":"May","day":"3""#, "2024-05-03"),
         (r#""year":2024,"month":"NA","day":3"#, "2024"),
         (r#""properties":{"date":"2024-02"}"#, "2024-02"),
+        (r#""eventDate":"2024-05-20 - 2024-06-30""#, ""),
+        (r#""eventDate":"2024-05-20 to 2024-06-30""#, ""),
+        (r#""date":"20/05/2024 10:00 - 30/06/2024 12:00""#, ""),
+        (r#""eventDate":"2024-05-20T10:00/P6W""#, ""),
+        (r#""eventDate":"2024-05-20T10:00/2024-06-30T10:00Z""#, ""),
+        (
+            r#""eventDate":"2024-05-20T10:00Z/06-30T10:00Z""#,
+            "2024-05-20/2024-06-30",
+        ),
+        (r#""eventDate":"2024-05-01T0900/2130""#, "2024-05-01"),
+        (
+            r#""eventDate":"2024-05-31T22:00/02:00""#,
+            "2024-05-31/2024-06-01",
+        ),
+        (r#""eventDate":"2024-05-31 22:00 CEST""#, "2024-05-31"),
+        (r#""eventDate":"2024-W18""#, "2024-04-29/2024-05-05"),
+        (r#""year":"2024","month":"-9","day":"-9""#, "2024"),
+        (r#""date":"2024 -9 -9""#, ""),
+        (
+            r#""Datum":"4326","Year":2024,"Month":5,"Day":3"#,
+            "2024-05-03",
+        ),
+        (r#""date":"05.03.2024""#, "2024-05-03"),
+        (r#""date":"05.13.2024""#, "2024-05-13"),
         (r#""date":"0000-06-14","@date":"2024""#, ""),
         (r#""modified":"2024-05-31","date":"spring""#, ""),
     ] {
@@ -105,8 +128,42 @@ fn each_field_has_its_own_count_of_missing_values() {
         r#"{"Orde":"Odonata","lat":7}"#,
         "text",
     ] {
-        (filter.get_holder_filter()).match_and_count(payload.as_bytes(), 0, &mut counts);
+        filter.match_and_count(payload.as_bytes(), 0, &mut counts);
     }
     let expected = [("@latitude".into(), 2), ("order".into(), 3)];
     assert_eq!(filter.name_missing_counts(&counts), expected.into());
+}
+
+#[test]
+fn only_a_timestamp_that_was_derived_from_the_date_decides_its_order() {
+    const MINUTE_US: i64 = 60_000_000;
+    let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
+    let both = "2024-03-05/2024-05-03";
+    for (members, offset_us, expected) in [
+        (r#""date":"05/03/2024""#, -120 * MINUTE_US + 7, "2024-05-03"),
+        (r#""date":"05/03/2024 6:10""#, 25 * MINUTE_US, "2024-05-03"),
+        (
+            r#""date":"05/03/2024","time":"6:10""#,
+            370 * MINUTE_US,
+            "2024-05-03",
+        ),
+        // Times of publication.
+        (r#""date":"05/03/2024""#, 720 * MINUTE_US + 345_678, both),
+        (r#""date":"05/03/2024""#, 727 * MINUTE_US, both),
+        (r#""date":"05/03/2024 6:10""#, 720 * MINUTE_US, both),
+    ] {
+        let payload = format!("{{{members}}}");
+        let row = columns.project_payload(payload.as_bytes(), MAY_3_2024_US + offset_us);
+        let row: serde_json::Value = serde_json::from_slice(&row).unwrap();
+        assert_eq!(row["date"], expected, "{members} {offset_us}");
+    }
+}
+
+#[test]
+fn range_on_datum_puts_the_day_first() {
+    let filter = build_filter(&["Datum=2024-05..2024-05"], &[]).unwrap();
+    assert_eq!(
+        evaluate_filter(&filter, r#"{"Datum":"03/05/2024"}"#),
+        Some(true)
+    );
 }

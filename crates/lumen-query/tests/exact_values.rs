@@ -11,14 +11,8 @@ fn assert_matches(options: serde_json::Value, matching: &[&str], others: &[&str]
         .unwrap()
         .extend(options.as_object().unwrap().clone());
     let options: FilterOptions = serde_json::from_value(fields).unwrap();
-    let filter = options.build_exact_filter().unwrap().unwrap();
+    let filter = options.build_filter().unwrap().unwrap();
     for payload in matching {
-        assert!(
-            filter
-                .get_holder_filter()
-                .matches_payload(payload.as_bytes(), 0),
-            "holder: {payload}"
-        );
         assert!(filter.matches_payload(payload.as_bytes(), 0), "{payload}");
     }
     for payload in others {
@@ -171,13 +165,21 @@ fn printed_doubles_equal_their_shortest_form() {
 }
 
 #[test]
+fn letter_that_composes_only_in_lowercase_matches_in_both_cases() {
+    assert_matches(
+        serde_json::json!({"equalities": ["x=H\u{331}ula"]}),
+        &[r#"{"x":"H\u0331ula"}"#, r#"{"x":"h\u0331ula"}"#],
+        &[r#"{"x":"Hula"}"#],
+    );
+}
+
+#[test]
 fn sharp_s_matches_its_uppercase_form() {
     assert_matches(
         serde_json::json!({"equalities": ["x=SCHLOSSSTRASSE"]}),
         &[r#"{"x":"Schloßstraße"}"#, r#"{"x":"Schlossstraße"}"#],
         &[r#"{"x":"Schloßtraße"}"#],
     );
-    // Holders cannot receive every spelling of this value.
     assert_matches(
         serde_json::json!({"equalities": [format!("x={}", "MASS ".repeat(40))]}),
         &[&format!(r#"{{"x":"{}"}}"#, "Maß ".repeat(40))],

@@ -1,11 +1,9 @@
 //! Filters and columns on payloads as `lumen import` publishes them.
 
-use lumen_query::{
-    ColumnType, Columns, ExactFilter, Filter, FilterOptions, QueryError, TypeInference,
-};
+use lumen_query::{ColumnType, Columns, Filter, FilterOptions, QueryError, TypeInference};
 
 /// Each option is its name, a space and its text.
-fn build_filter(options: &[&str]) -> Result<ExactFilter, QueryError> {
+fn build_filter(options: &[&str]) -> Result<Filter, QueryError> {
     let mut parsed = FilterOptions::default();
     for option in options {
         match option.split_once(' ').unwrap() {
@@ -15,19 +13,13 @@ fn build_filter(options: &[&str]) -> Result<ExactFilter, QueryError> {
             (_, text) => parsed.area = Some(text.into()),
         }
     }
-    Ok(parsed.build_exact_filter()?.unwrap())
+    Ok(parsed.build_filter()?.unwrap())
 }
 
 #[track_caller]
 fn assert_matches(options: &[&str], matching: &[&str], others: &[&str]) {
     let filter = build_filter(options).unwrap();
     for payload in matching {
-        assert!(
-            filter
-                .get_holder_filter()
-                .matches_payload(payload.as_bytes(), 0),
-            "{payload}"
-        );
         assert!(filter.matches_payload(payload.as_bytes(), 0), "{payload}");
     }
     for payload in others {
@@ -193,15 +185,13 @@ fn invalid_options_name_their_cause() {
 
 #[test]
 fn deserialization_restores_a_filter_and_enforces_the_limits() {
-    let filter = build_filter(&["species Pica pica", "range n=2..", "where x=1"])
-        .unwrap()
-        .get_holder_filter();
+    let filter = build_filter(&["species Pica pica", "range n=2..", "where x=1"]).unwrap();
     let json = serde_json::to_value(&filter).unwrap();
     assert_eq!(
         serde_json::from_value::<Filter>(json.clone()).unwrap(),
         filter
     );
-    let repeated = serde_json::Value::from(vec![json[0].clone(); 20]);
+    let repeated = serde_json::Value::from(vec![json[0].clone(); 65]);
     let error = serde_json::from_value::<Filter>(repeated).unwrap_err();
     assert!(error.to_string().contains("limit is 64"), "{error}");
 }

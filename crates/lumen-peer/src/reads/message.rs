@@ -17,7 +17,7 @@ use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
 use super::missing_values::MissingValues;
 
 /// A summary, and the longest filter with the other fields.
-pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
+pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (32 << 10);
 /// A request fails after this long without progress.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// With this `target_bytes`, a holder sends records of any size.

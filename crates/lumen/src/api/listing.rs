@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use lumen_core::{Address, IdPrefix, Record, Timestamp};
 use lumen_peer::reads::{ListQuery, MAX_KNOWN_ID_COUNT};
-use lumen_query::{Columns, ExactFilter, FilterOptions};
+use lumen_query::{Columns, Filter, FilterOptions};
 use serde_json::value::RawValue;
 
 use super::error::ApiError;
@@ -28,7 +28,7 @@ const TARGET_COLUMN_BYTES: usize = 4 << 20;
 
 /// The parameters that apply after the holders have returned a page.
 struct PageLayout {
-    filter: Option<ExactFilter>,
+    filter: Option<Filter>,
     columns: Option<Columns>,
     copies_text: bool,
     lists_retractions: bool,
@@ -111,12 +111,12 @@ fn parse_query(
         equalities: parameters.equalities,
         ranges: parameters.ranges,
     };
-    let filter = options.build_exact_filter()?;
+    let filter = options.build_filter()?;
     let query = ListQuery {
         since: parameters.since_us.map(Timestamp),
         until: parameters.until_us.map(Timestamp),
         author: parameters.author,
-        filter: filter.as_ref().map(ExactFilter::get_holder_filter),
+        filter: filter.clone(),
         known_ids: Vec::new(),
         cursor: parameters.cursor.unwrap_or(IdPrefix([0; 16])),
         last_address: parameters.last_address.unwrap_or(Address::MAX),
@@ -187,11 +187,9 @@ async fn read_page(
                 {
                     return Err(index);
                 }
-                if filter.is_none_or(|filter| filter.matches_payload(payload, timestamp_us)) {
-                    column_bytes += (layout.columns.as_ref())
-                        .map_or(0, |it| it.project_payload(payload, timestamp_us).len());
-                    records.push(&**record);
-                }
+                column_bytes += (layout.columns.as_ref())
+                    .map_or(0, |it| it.project_payload(payload, timestamp_us).len());
+                records.push(&**record);
             }
             let missing_counts = filter.map(|it| it.name_missing_counts(&page.missing_counts));
             let retractions = page.retractions.iter().map(|record| &**record);

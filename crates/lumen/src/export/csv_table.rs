@@ -9,6 +9,7 @@ use super::encoding::format_timestamp;
 use super::table::{ExportTable, JOB_BYTES};
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+const CELL_BOUNDARIES: [char; 4] = [';', '\t', '\r', '\n'];
 
 pub(super) fn write_table(
     table: &ExportTable,
@@ -41,23 +42,43 @@ fn encode_rows(table: &ExportTable, entries: Vec<Bytes>) -> anyhow::Result<Vec<u
     Ok(writer.into_inner()?)
 }
 
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate. Signed numbers and a sign
-/// alone are not formulas, and stay unchanged.
+/// Prefixes an apostrophe to each part of `text` that a spreadsheet could evaluate. One that does not split
+/// at commas sees no opening quote, and so starts a cell after each of [`CELL_BOUNDARIES`].
 fn escape_formula(text: Cow<'_, str>) -> Cow<'_, str> {
-    let visible_text = text
-        .trim_start_matches(|character: char| character.is_whitespace() || character.is_control());
-    let is_signed_number = || {
-        visible_text
-            .strip_prefix(['+', '-'])
-            .is_some_and(|magnitude| {
-                magnitude.is_empty() || lumen_query::parse_finite_number(visible_text).is_some()
-            })
-    };
-    if visible_text.starts_with(FORMULA_PREFIXES) && !is_signed_number() {
-        format!("'{text}").into()
-    } else {
-        text
+    let inner_starts = text
+        .match_indices(CELL_BOUNDARIES)
+        .filter_map(|(index, boundary)| {
+            // Where this boundary is the separator, the other one is part of the cell.
+            let is_end = |it: char| boundary.starts_with(it) || matches!(it, '\r' | '\n');
+            is_formula(text[index + 1..].split(is_end).next()?).then_some(index + 1)
+        });
+    let starts = Vec::from_iter(
+        is_formula(&text)
+            .then_some(0)
+            .into_iter()
+            .chain(inner_starts),
+    );
+    if starts.is_empty() {
+        return text;
     }
+    let ends = starts.iter().copied().chain([text.len()]);
+    let ranges = std::iter::zip([0].iter().chain(&starts), ends);
+    Vec::from_iter(ranges.map(|(start, end)| &text[*start..end]))
+        .join("'")
+        .into()
+}
+
+/// Signed numbers and a sign alone are not formulas.
+fn is_formula(text: &str) -> bool {
+    // At the start of a cell, the two quotes that CSV makes of one are an empty text.
+    let is_invisible = |it: char| it.is_whitespace() || it.is_control() || it == '"';
+    let text = text.trim_start_matches(is_invisible);
+    let is_signed_number = || {
+        text.strip_prefix(['+', '-']).is_some_and(|magnitude| {
+            magnitude.is_empty() || lumen_query::parse_finite_number(text).is_some()
+        })
+    };
+    text.starts_with(FORMULA_PREFIXES) && !is_signed_number()
 }
 
 #[cfg(test)]
@@ -67,9 +88,20 @@ mod tests {
     #[test]
     fn only_formulas_are_escaped() {
         for formula in [
-            "=1+1", "+A1", "-2+3", "@SUM(A1)", "\t=1", " \r\n=1", "\0=1", "-inf", "--1", "＝1",
+            "=1+1", "+A1", "-2+3", "@SUM(A1)", "\0=1", "-inf", "--1", "＝1",
         ] {
             assert_eq!(escape_formula(formula.into()), format!("'{formula}"));
+        }
+        for (text, expected) in [
+            ("\t=1", "'\t'=1"),
+            (" \r\n=1", "' \r\n'=1"),
+            ("on nettles\n=2+2\nsunny", "on nettles\n'=2+2\nsunny"),
+            ("a; @b\t\"=1;-5", "a;' @b\t'\"=1;-5"),
+            // With the comma as the separator, the whole text is one formula.
+            ("-1\n+A1", "'-1\n'+A1"),
+            ("-\nA1", "'-\nA1"),
+        ] {
+            assert_eq!(escape_formula(text.into()), expected);
         }
         for text in [
             "-15,72184",
@@ -80,6 +112,7 @@ mod tests {
             "-",
             "+",
             "a=b",
+            "4.3;-15.7;+2",
             "",
         ] {
             assert_eq!(escape_formula(text.into()), text);

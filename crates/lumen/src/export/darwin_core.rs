@@ -6,13 +6,13 @@ use std::io::{BufRead, Write};
 
 use indexmap::IndexSet;
 use lumen_core::Record;
-use lumen_query::{DateSpan, Members, ObservationFields, get_cell_text};
+use lumen_query::{Members, ObservationFields, get_cell_text};
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
 use super::encoding::replace_separators;
 use super::geojson::Properties;
-use super::table::{ExportTable, list_properties};
+use super::table::{ExportTable, expand_properties};
 
 /// The terms after the `id` of every archive. They also get their values from other fields.
 const DERIVED_TERMS: &str =
@@ -122,13 +122,16 @@ fn write_row(
     output: &mut Vec<u8>,
 ) -> serde_json::Result<()> {
     let (payload, id) = (table.project_payload(record), record.id().to_string());
-    let members = list_properties(&payload);
+    let members = Members::from_payload(&payload);
     let mut properties = Properties::from_record(record, &payload, members.is_some());
-    let members = members.unwrap_or(Members(Vec::new()));
+    let members = members.unwrap_or_default();
     let mut cells: Vec<Option<Cow<str>>> = vec![None; term_count];
-    let date = DateSpan::from_members(&members, record.timestamp().0).map(|days| days.to_string());
-    let position = ObservationFields(&members).find_position();
-    for (field_index, (name, value)) in members.0.iter().enumerate() {
+    let fields = ObservationFields::new(&members, record.timestamp().0);
+    let date = fields.find_date().map(|days| days.to_string());
+    let position = fields.find_position();
+    let mut is_unchanged = true;
+    for (field_index, (name, value)) in expand_properties(members.clone()).0.into_iter().enumerate()
+    {
         let text = get_cell_text(value);
         if text.is_empty() {
             continue;
@@ -138,20 +141,21 @@ fn write_row(
             3 | 4 => position.is_some_and(|it| text.parse() == Ok(it[term_index - 3])),
             _ => true,
         };
-        let term_index = (table.find_column(name, field_index))
+        let term_index = (table.find_column(&name, field_index))
             .and_then(|index| term_indexes[index])
             .filter(|&index| cells[index].is_none() && is_valid(&index));
         if term_index.is_none() || text.bytes().any(|byte| SEPARATORS.contains(&byte)) {
-            properties.append_value(name.clone(), value);
+            is_unchanged &= properties.append_value(name, value);
         }
         if let Some(index) = term_index {
             cells[index] = Some(text);
         }
     }
+    table.count_row(is_unchanged);
     let format_degrees = |index: usize| Some(position?[index].to_string().into());
     let derived_cells = [
         Some(id.as_str().into()),
-        ObservationFields(&members).find_species(),
+        fields.find_species(),
         date.map(Cow::Owned),
         format_degrees(0),
         format_degrees(1),

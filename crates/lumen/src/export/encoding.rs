@@ -5,17 +5,16 @@ use std::borrow::Cow;
 use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use lumen_core::{PublicKey, Record, RecordId};
-use lumen_query::Columns;
+use lumen_query::{Columns, Members, encode_object};
 use serde::Serialize;
-use serde_json::value::RawValue;
+
+use super::portable_json::{convert_to_portable, has_distinct_names};
 
 #[derive(Serialize)]
 struct JsonLine<'a> {
     id: RecordId,
     author: PublicKey,
     timestamp_us: i64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    payload: Option<&'a RawValue>,
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_text: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -31,30 +30,41 @@ pub(super) fn project_payload<'a>(record: &'a Record, columns: Option<&Columns>)
     })
 }
 
+/// Returns false if the payload is an object that the line could not show unchanged.
 pub(crate) fn write_json_line(
     output: &mut Vec<u8>,
     record: &Record,
     columns: Option<&Columns>,
-) -> serde_json::Result<()> {
+) -> serde_json::Result<bool> {
     let content = project_payload(record, columns);
     let (text, payload_base64) = encode_opaque_payload(&content);
-    let payload = text
-        .and_then(|text| serde_json::from_str::<&RawValue>(text).ok())
-        .filter(|json| json.get().starts_with('{'));
+    let members = Members::from_payload(&content);
+    let is_object = members.is_some();
+    let members = members.filter(has_distinct_names);
+    let is_unchanged = (members.iter().flat_map(|it| &it.0))
+        .all(|(_, value)| matches!(convert_to_portable(value), Cow::Borrowed(_)));
+    let payload = members.map(|Members(members)| match is_unchanged {
+        true => Cow::Borrowed(content.trim_ascii()),
+        false => encode_object(members.iter().map(|it| (&*it.0, convert_to_portable(it.1)))).into(),
+    });
     let line = JsonLine {
         id: record.id(),
         author: record.author(),
         timestamp_us: record.timestamp().0,
-        payload,
         payload_text: text.filter(|_| payload.is_none()),
         payload_base64,
     };
     let start = output.len();
     serde_json::to_writer(&mut *output, &line)?;
+    // It has been parsed above, and `RawValue` would do that again.
+    if let Some(payload) = &payload {
+        output.pop();
+        output.extend_from_slice(&[&b",\"payload\":"[..], payload, b"}"].concat());
+    }
     // In valid JSON, a line terminator can only be whitespace between tokens.
     replace_separators(&mut output[start..], b"\r\n");
     output.push(b'\n');
-    Ok(())
+    Ok(is_unchanged && is_object == payload.is_some())
 }
 
 /// Replaces each of `separators` by a space.

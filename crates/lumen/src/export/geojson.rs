@@ -10,7 +10,8 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::encoding::{encode_opaque_payload, format_timestamp, replace_separators};
-use super::table::{ExportTable, METADATA_COLUMNS, OPAQUE_COLUMNS, list_properties};
+use super::portable_json::convert_to_portable;
+use super::table::{ExportTable, METADATA_COLUMNS, OPAQUE_COLUMNS, expand_properties};
 
 /// JSON values with distinct names, in their order.
 #[derive(Default, Serialize)]
@@ -40,11 +41,15 @@ impl<'a> Properties<'a> {
     }
 
     /// Underscores are appended to a `name` that is taken, so that no payload can imitate the metadata.
-    pub fn append_value(&mut self, mut name: Cow<'a, str>, value: &'a RawValue) {
+    /// Returns false if `value` had to become text.
+    pub fn append_value(&mut self, mut name: Cow<'a, str>, value: &'a RawValue) -> bool {
         while self.0.contains_key(&name) || OPAQUE_COLUMNS.contains(&&*name) {
             name.to_mut().push('_');
         }
-        self.0.insert(name, Cow::Borrowed(value));
+        let value = convert_to_portable(value);
+        let is_unchanged = matches!(value, Cow::Borrowed(_));
+        self.0.insert(name, value);
+        is_unchanged
     }
 }
 
@@ -91,16 +96,19 @@ fn write_feature(
     output: &mut Vec<u8>,
 ) -> serde_json::Result<()> {
     let payload = table.project_payload(record);
-    let members = list_properties(&payload);
-    let find_position = |members: Option<&Members>| ObservationFields(members?).find_position();
-    let position = match payload {
-        Cow::Borrowed(_) => find_position(members.as_ref()),
-        Cow::Owned(_) => find_position(list_properties(record.payload()).as_ref()),
+    let members = Members::from_payload(record.payload());
+    let position = (members.as_ref())
+        .and_then(|it| ObservationFields::new(it, record.timestamp().0).find_position());
+    let members = match &payload {
+        Cow::Borrowed(_) => members,
+        Cow::Owned(columns) => Members::from_payload(columns),
     };
     let mut properties = Properties::from_record(record, &payload, members.is_some());
-    for (name, value) in members.into_iter().flat_map(|members| members.0) {
-        properties.append_value(name, value);
+    let mut is_unchanged = true;
+    for (name, value) in members.into_iter().flat_map(|it| expand_properties(it).0) {
+        is_unchanged &= properties.append_value(name, value);
     }
+    table.count_row(is_unchanged);
     let feature = Feature {
         geometry: position.map(|coordinates| Point { coordinates }),
         properties,

@@ -10,6 +10,7 @@ mod output_files;
 mod page_source;
 mod parquet_table;
 mod partial_file;
+mod portable_json;
 mod query;
 mod report;
 mod resumed_output;
@@ -85,8 +86,8 @@ pub async fn export_to_stream(
     }
     if let Some((table, file)) = &table {
         table.write_rows(read_from_start(file)?, &mut output)?;
-        warn_of_blank_columns(table);
     }
+    report_unfitting_values(table.as_ref().map(|it| &it.0), &mut report);
     output.write_all(&query.encode_footer(&report))?;
     output.flush()?;
     manifest.map(|it| it.commit(&report)).transpose()?;
@@ -156,13 +157,21 @@ pub async fn export_to_file(
     file.finish_output(table.as_ref(), &report)?;
     manifest.map(|it| it.commit(&report)).transpose()?;
     cursor_file.map(CursorFile::commit_update).transpose()?;
-    table.iter().for_each(warn_of_blank_columns);
+    report_unfitting_values(table.as_ref(), &mut report);
     Ok(report)
 }
 
-fn warn_of_blank_columns(table: &ExportTable) {
-    for name in table.iter_blank_columns() {
+/// Call this after the rows of `table` are written.
+fn report_unfitting_values(table: Option<&ExportTable>, report: &mut ExportReport) {
+    for name in table.into_iter().flat_map(ExportTable::iter_blank_columns) {
         tracing::warn!("no exported record has a value for the column {name:?}");
+    }
+    report.unfitting_count += table.map_or(0, ExportTable::get_unfitting_row_count);
+    if report.unfitting_count > 0 {
+        tracing::warn!(
+            "records with a field that this format shows only as JSON text, or with a timestamp that it omits: {}",
+            report.unfitting_count
+        );
     }
 }
 
@@ -197,7 +206,10 @@ fn encode_page(
             _ => report.record_count += 1,
         }
         match format {
-            ExportFormat::Jsonl => write_json_line(&mut content, record, columns)?,
+            ExportFormat::Jsonl => {
+                report.unfitting_count +=
+                    u64::from(!write_json_line(&mut content, record, columns)?);
+            }
             _ => write_entry(&mut content, record.bytes())?,
         }
     }

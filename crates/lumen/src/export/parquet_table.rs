@@ -20,6 +20,8 @@ use crate::client::types::DecodedRetraction;
 
 /// A row group has about 32 MiB of records.
 const JOBS_PER_ROW_GROUP: usize = 128;
+/// The start of the year 1. pandas and pyarrow fail to show a table with an earlier time, so that is null.
+const MIN_TIMESTAMP_US: i64 = -62_135_596_800_000_000;
 const FIELDS_KEY: &str = "lumen.fields";
 const RETRACTIONS_KEY: &str = "lumen.retractions";
 const TEXT_COPIES_KEY: &str = "lumen.text_copies";
@@ -188,7 +190,10 @@ fn parse_rows(
     entries: Vec<Bytes>,
 ) -> anyhow::Result<Vec<ColumnValues>> {
     let mut columns = vec![ColumnValues::default(); types.len()];
-    let format_timestamp = |timestamp_us: i64| timestamp_us.to_string();
+    let format_timestamp = |timestamp_us: i64| match timestamp_us >= MIN_TIMESTAMP_US {
+        true => timestamp_us.to_string(),
+        false => String::new(),
+    };
     for entry in entries {
         table.visit_row(entry, format_timestamp, |mut row| {
             for &index in copied_indexes {

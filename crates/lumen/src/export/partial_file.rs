@@ -214,9 +214,12 @@ impl PartialFile {
             byte_count: self.file.metadata()?.len(),
             hash: Some(self.hasher.finalize().to_string()),
         };
-        let temporary_path = write_temporary_file(&self.checkpoint_path, |file| {
-            Ok(file.write_all(&serde_json::to_vec(&checkpoint)?)?)
-        })?;
+        // This file is the marker of the partial file too, so a failed write must not remove it.
+        let temporary_path = get_temporary_path(&self.checkpoint_path);
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&serde_json::to_vec(&checkpoint)?)?;
+        sync_file(&file)?;
+        drop(file);
         rename_file(&temporary_path, &self.checkpoint_path)?;
         self.next_checkpoint_at = Instant::now() + CHECKPOINT_INTERVAL;
         Ok(())
@@ -395,6 +398,25 @@ mod tests {
             std::fs::read(path)?,
             [&header[..], &entry, &trailer].concat()
         );
+        Ok(())
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn failed_checkpoint_does_not_block_the_next_run() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let query = serde_json::from_str(r#"{"format":"records"}"#)?;
+        let open_file =
+            || PartialFile::open(&directory.path().join("output"), &query, String::new());
+        let mut file = open_file()?;
+        let marker_path = get_temporary_path(&file.checkpoint_path);
+        std::fs::remove_file(&marker_path)?;
+        std::os::unix::fs::symlink("/dev/full", &marker_path)?;
+
+        assert!(file.append_page(&[0, 0, 0, 1, 0], None).is_err());
+
+        drop(file);
+        assert!(open_file()?.start_resumption(None)?.is_none());
         Ok(())
     }
 

@@ -18,6 +18,10 @@ pub struct ExportReport {
     /// For each filtered field, the number of records in the scope that have no usable value.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub missing_counts: BTreeMap<String, u64>,
+    /// The number of records that the format cannot show field by field: a field has no column, a value
+    /// has become JSON text, or the timestamp is null. A resumed JSON Lines export counts only its own run.
+    #[serde(default)]
+    pub unfitting_count: u64,
     /// The number of retractions in a backup.
     #[serde(skip)]
     pub retraction_count: u64,

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::io::BufRead;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -21,6 +23,8 @@ pub(super) const TIMESTAMP_COLUMN_INDEX: usize = 2;
 const MAX_CSV_COLUMN_COUNT: usize = 16_384 - METADATA_COLUMNS.len() - OPAQUE_COLUMNS.len();
 /// The writer keeps metadata for each column of each row group in memory.
 const MAX_PARQUET_COLUMN_COUNT: usize = 1024;
+/// Beyond this many distinct fields, the lighter half is forgotten.
+const MAX_FIELD_COUNT: usize = 2 * MAX_CSV_COLUMN_COUNT;
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
 /// The approximate size of the rows that one thread encodes at a time.
 pub(super) const JOB_BYTES: usize = 256 << 10;
@@ -28,19 +32,25 @@ const JOBS_PER_BATCH: usize = 16;
 /// Two quotes and a separator.
 const EMPTY_CELL_BYTES: usize = 3;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TableColumn {
     declared_type: Option<ColumnType>,
     inference: TypeInference,
+    /// Each record divides a weight of 1 among its fields, so that a wide matrix displaces no usual column.
+    weight: f64,
 }
 
 /// The columns of a format that has rows.
+#[derive(Clone)]
 pub(super) struct ExportTable {
     pub(super) format: ExportFormat,
     choice: Option<Columns>,
     /// The chosen columns, or else the payload fields in the order of their first occurrence.
     columns: IndexMap<String, TableColumn, foldhash::fast::RandomState>,
     row_count: usize,
+    /// Whether a field has been forgotten, so that one that seems new may have had other values.
+    has_evicted_field: bool,
+    unfitting_row_count: Arc<AtomicU64>,
 }
 
 /// The names and types of a table's columns.
@@ -81,6 +91,8 @@ impl ExportTable {
             columns,
             choice,
             row_count: 0,
+            has_evicted_field: false,
+            unfitting_row_count: Arc::default(),
         })
     }
 
@@ -95,35 +107,67 @@ impl ExportTable {
     /// Adds the columns and types of `record`.
     pub fn add_record(&mut self, record: &Record) {
         self.row_count += 1;
-        let is_parquet = self.format == ExportFormat::Parquet;
-        let max_column_count = match is_parquet {
-            true => MAX_PARQUET_COLUMN_COUNT,
-            false => MAX_CSV_COLUMN_COUNT,
-        };
-        let infers_types = is_parquet || self.choice.is_some();
+        let infers_types = self.format == ExportFormat::Parquet || self.choice.is_some();
         if self.format == ExportFormat::Geojson && !infers_types {
             return;
         }
         let payload = self.project_payload(record);
-        let members = match self.format {
-            ExportFormat::Dwca => list_properties(&payload),
-            _ => Members::from_payload(&payload),
-        };
-        let members = members.map_or(Vec::new(), |members| members.0);
-        for (index, (name, value)) in members.into_iter().enumerate() {
-            let has_capacity =
-                self.columns.len() < max_column_count && name.len() <= MAX_COLUMN_NAME_BYTES;
-            let index = self.find_column(&name, index).or_else(|| {
-                has_capacity.then(|| {
-                    self.columns
-                        .insert_full(name.into(), TableColumn::default())
-                        .0
-                })
+        let mut members = Members::from_payload(&payload).unwrap_or_default();
+        if self.format == ExportFormat::Dwca {
+            members = expand_properties(members);
+        }
+        let weight = 1.0 / members.0.len() as f64;
+        for (index, (name, value)) in members.0.into_iter().enumerate() {
+            if name.len() > MAX_COLUMN_NAME_BYTES {
+                continue;
+            }
+            let index = self.find_column(&name, index).unwrap_or_else(|| {
+                let column = TableColumn {
+                    declared_type: self.has_evicted_field.then_some(ColumnType::Text),
+                    ..TableColumn::default()
+                };
+                self.columns.insert_full(name.into(), column).0
             });
-            if let Some(index) = index.filter(|_| infers_types) {
+            self.columns[index].weight += weight;
+            if infers_types {
                 self.columns[index].inference.add_value(value);
             }
         }
+        if self.columns.len() > MAX_FIELD_COUNT {
+            self.retain_heaviest_columns(MAX_CSV_COLUMN_COUNT);
+            self.has_evicted_field = true;
+        }
+    }
+
+    fn retain_heaviest_columns(&mut self, max_count: usize) {
+        let mut indexes = Vec::from_iter(0..self.columns.len());
+        indexes.sort_by(|&a, &b| (self.columns[b].weight).total_cmp(&self.columns[a].weight));
+        let mut is_kept = vec![false; indexes.len()];
+        (indexes.into_iter().take(max_count)).for_each(|index| is_kept[index] = true);
+        let mut is_kept = is_kept.into_iter();
+        self.columns.retain(|_, _| is_kept.next() == Some(true));
+    }
+
+    /// The table with only as many columns as its format takes. It shares the count of unfitting rows.
+    pub(super) fn limit_columns(&self) -> Self {
+        let mut table = self.clone();
+        table.retain_heaviest_columns(match self.format {
+            ExportFormat::Parquet => MAX_PARQUET_COLUMN_COUNT,
+            _ => MAX_CSV_COLUMN_COUNT,
+        });
+        table
+    }
+
+    /// Call this for each written row, with whether it shows every field of its record unchanged.
+    pub(super) fn count_row(&self, is_fitting: bool) {
+        if !is_fitting {
+            self.unfitting_row_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// See [`ExportReport::unfitting_count`](super::ExportReport::unfitting_count).
+    pub fn get_unfitting_row_count(&self) -> u64 {
+        self.unfitting_row_count.load(Ordering::Relaxed)
     }
 
     /// The chosen columns that are blank in each of at least one row, as after a misspelling.
@@ -213,19 +257,21 @@ impl ExportTable {
     ) -> anyhow::Result<T> {
         let record = Record::decode(entry)?;
         let payload = self.project_payload(&record);
-        let cells = self.arrange_cells(&payload);
-        let (text, base64) = match cells {
-            Some(_) => (None, None),
-            None => encode_opaque_payload(&payload),
+        let members = Members::from_payload(&payload);
+        let (cells, has_all_fields) = self.arrange_cells(members.as_ref());
+        let (text, base64) = match has_all_fields {
+            true => (None, None),
+            false => encode_opaque_payload(&payload),
         };
+        let timestamp_text = format_timestamp(record.timestamp().0);
+        self.count_row((has_all_fields || members.is_none()) && !timestamp_text.is_empty());
         let metadata = [
             record.id().to_string().into(),
             record.author().to_string().into(),
-            format_timestamp(record.timestamp().0).into(),
+            timestamp_text.into(),
             text.unwrap_or_default().into(),
             base64.unwrap_or_default().into(),
         ];
-        let cells = cells.unwrap_or_else(|| vec![None; self.columns.len()]);
         let row = (metadata.into_iter().take(self.count_metadata_columns()))
             .chain(cells.into_iter().map(Option::unwrap_or_default));
         Ok(use_row(row.collect()))
@@ -271,18 +317,23 @@ impl ExportTable {
         }
     }
 
-    /// `None` unless `payload` is an object whose members each have their own column.
-    fn arrange_cells<'a>(&self, payload: &'a [u8]) -> Option<Vec<Option<Cow<'a, str>>>> {
-        let mut cells = vec![None; self.columns.len()];
-        for (index, (name, text)) in Members::from_payload(payload)?.iter_cells().enumerate() {
-            if cells[self.find_column(name, index)?]
-                .replace(text)
-                .is_some()
-            {
-                return None;
+    /// Also returns whether the payload is an object whose members each have their own column.
+    fn arrange_cells<'a>(
+        &self,
+        members: Option<&Members<'a>>,
+    ) -> (Vec<Option<Cow<'a, str>>>, bool) {
+        let (mut cells, mut has_all_fields) = (vec![None; self.columns.len()], members.is_some());
+        for (index, (name, text)) in members
+            .into_iter()
+            .flat_map(Members::iter_cells)
+            .enumerate()
+        {
+            match self.find_column(name, index).map(|index| &mut cells[index]) {
+                Some(cell @ None) => *cell = Some(text),
+                _ => has_all_fields = false,
             }
         }
-        Some(cells)
+        (cells, has_all_fields)
     }
 }
 
@@ -308,9 +359,8 @@ fn parquet_columns_are_distinct_in_any_case() {
     }
 }
 
-/// The members of `payload`. In a GeoJSON feature, its properties replace `type` and `properties`.
-pub(super) fn list_properties(payload: &[u8]) -> Option<Members<'_>> {
-    let mut members = Members::from_payload(payload)?;
+/// In a GeoJSON feature, the members of its properties replace `type` and `properties`.
+pub(super) fn expand_properties(mut members: Members<'_>) -> Members<'_> {
     let find_value = |name| Some(members.0.iter().find(|it| it.0 == name)?.1.get());
     if find_value("type") == Some("\"Feature\"")
         && let Some(json) = find_value("properties")
@@ -319,5 +369,5 @@ pub(super) fn list_properties(payload: &[u8]) -> Option<Members<'_>> {
         (members.0).retain(|(name, _)| name != "type" && name != "properties");
         members.0.splice(..0, properties.0);
     }
-    Some(members)
+    members
 }

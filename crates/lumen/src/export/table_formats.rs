@@ -23,7 +23,7 @@ pub(crate) fn encode_parquet_page(
         append_to_record_stream(&mut stream, record.bytes());
     }
     parquet_table::write_table(
-        &table,
+        &table.limit_columns(),
         &stream[..],
         &mut content,
         Destination::ApiPage {
@@ -42,13 +42,14 @@ impl ExportTable {
         records: impl BufRead,
         output: &mut (impl Write + Send),
     ) -> anyhow::Result<()> {
+        let table = &self.limit_columns();
         match self.format {
             ExportFormat::Parquet => {
-                parquet_table::write_table(self, records, output, Destination::File)
+                parquet_table::write_table(table, records, output, Destination::File)
             }
-            ExportFormat::Dwca => darwin_core::write_archive(self, records, output),
-            ExportFormat::Geojson => geojson::write_collection(self, records, output),
-            _ => csv_table::write_table(self, records, output),
+            ExportFormat::Dwca => darwin_core::write_archive(table, records, output),
+            ExportFormat::Geojson => geojson::write_collection(table, records, output),
+            _ => csv_table::write_table(table, records, output),
         }
     }
 }

@@ -153,3 +153,84 @@ async fn manifest_repeats_exactly_its_records_by_a_walk_or_by_reads() -> Result<
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn wide_records_leave_the_usual_columns_to_the_others() -> Result<()> {
+    use parquet::file::reader::{FileReader, SerializedFileReader};
+    use parquet::record::Field;
+
+    let cluster = TestCluster::start(4).await?;
+    let matrix = Value::from_iter((0..1100).map(|index| (format!("taxon {index}"), 0)));
+    // The plots are the more frequent records.
+    let plots = (0..30).map(|index| sign_record(0, index, matrix.to_string().as_bytes()));
+    let observations = (0..10).map(|index| {
+        let payload = json!({"species": "Pica pica", format!("field {index}"): 1});
+        sign_record(1, index, payload.to_string().as_bytes())
+    });
+    save_records(
+        cluster.get_client(0),
+        &Vec::from_iter(plots.chain(observations)),
+    )
+    .await?;
+    let directory = tempfile::tempdir()?;
+    let mut command = cluster.build_command(1, &["export", "-o", "all.parquet"]);
+
+    let report = get_json(command.current_dir(&directory));
+
+    assert_eq!(report["unfitting_count"], 30);
+    let file = std::fs::File::open(directory.path().join("all.parquet"))?;
+    let mut value_counts = std::collections::BTreeMap::<String, usize>::new();
+    for row in SerializedFileReader::new(file)?.get_row_iter(None)? {
+        for (name, _) in row?.get_column_iter().filter(|it| *it.1 != Field::Null) {
+            *value_counts.entry(name.clone()).or_default() += 1;
+        }
+    }
+    let names = ["species", "field 9", "taxon 0", "record_payload_text"];
+    assert_eq!(
+        names.map(|name| value_counts.get(name).copied()),
+        [10, 1, 30, 30].map(Some)
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn odd_values_become_text_and_are_counted() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let records = [
+        sign_record(0, 0, br#"{"species":"Pica","n":1e999}"#),
+        sign_record(0, i64::MIN / 2, br#"{"n":1}"#),
+    ];
+    save_records(cluster.get_client(0), &records).await?;
+    let directory = tempfile::tempdir()?;
+    for name in ["all.jsonl", "all.geojson", "all.parquet"] {
+        let mut command = cluster.build_command(1, &["export", "-o", name]);
+        assert_eq!(
+            get_json(command.current_dir(&directory))["unfitting_count"],
+            1,
+            "{name}"
+        );
+    }
+    for name in ["all.jsonl", "all.geojson"] {
+        let text = std::fs::read_to_string(directory.path().join(name))?;
+        assert!(text.contains(r#""species":"Pica","n":"1e999""#), "{text}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn point_is_exported_where_the_area_selected_it() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let geometry = json!({"type": "Point", "coordinates": [4.35, 50.85]});
+    let feature = json!({"type": "Feature", "geometry": geometry, "properties": {"long": 92}});
+    let record = sign_record(0, 0, feature.to_string().as_bytes());
+    save_records(cluster.get_client(0), &[record]).await?;
+    let arguments = ["export", "--area=2.5,49.5,6.4,51.5", "--format=geojson"];
+
+    let text = get_stdout(&mut cluster.build_command(1, &arguments));
+
+    assert_eq!(
+        serde_json::from_str::<Value>(&text)?["features"][0]["geometry"],
+        geometry
+    );
+    Ok(())
+}

@@ -1,0 +1,21 @@
+# `@date` swapped day and month, and took periods for single days
+
+**Found by** two client testers, both models, on real processes of 69876ded.
+
+| Symptom | Cause |
+|---|---|
+| A file of spring dates was imported on 5 November, and the rows of 11 April, May and June matched November. | A timestamp within a day of one reading confirmed it, also if it was the time of publication. |
+| `2024-05-20 - 2024-06-30` and four other periods matched May. | A fast path accepted any text after an ISO date, and the slow one ignored the text after a time. |
+| `2024-W18` ended on 30 April, `T0900/2130` in the year 2130, and month -9 was September. | Two parts meant a month, an end without a colon a year, and a minus sign a separator. |
+| The EPSG code 4326 in `Datum` was a year. `--range Datum=` ignored the day-first rule. | The predicate did not know the field's name. |
+| `05.06.2024` was 5 June although it was imported as month-first. | Periods excluded that order in queries only. |
+
+**Fix.** Queries call the import's parser for the start and the end of a value, and a text with anything else has no date. A timestamp decides the order only if it is the reading's
+local time in some zone: that of the value, of another field, or midnight, plus a multiple of 15 minutes, plus at most 1,000 µs for identical rows.
+
+Whole seconds were considered as the evidence, and rejected: other clients publish with such clocks. A time of publication still passes by chance, once in 900,000 if it has microseconds and is on the swapped day (arithmetic).
+Storing the file's order in each record would be exact, but changes every payload, and helps no published one.
+
+**Cost.** A date with trailing text, such as `2024-05-20 morning`, is now counted as unusable. Holders evaluate dates, so this is part of wire version 7.
+
+**Tests.** `only_a_timestamp_that_was_derived_from_the_date_decides_its_order`, `range_on_datum_puts_the_day_first`, and 15 cases in `date_column_is_iso_8601_for_each_usual_spelling`.

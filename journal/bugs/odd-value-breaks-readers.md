@@ -1,0 +1,14 @@
+# One record made a whole export unreadable
+
+**Found by** the client tester, a model, on real processes of 69876ded.
+
+**Symptom.** With `1e999` or 2,000 nested arrays in one payload, GDAL refused a GeoJSON export, and Python and pandas the JSON Lines. A timestamp before the year 1 made pandas fail to print a Parquet table.
+
+**Cause.** Values were copied as raw JSON, which has no limit on range or depth.
+
+**Fix.** A probe of the three readers found more such values: pandas refuses digits beyond 64 bits before the point, GDAL an underflow, and DuckDB a repeated name and half a surrogate pair. Each becomes a string with its JSON text, and the result counts those records.
+A timestamp before the year 1 is null in Parquet, and counted.
+
+**Limit.** DuckDB also refuses JSON whose names differ only in case, even in different records. Parquet renames those.
+
+**Tests.** `only_values_that_break_a_reader_become_text` and `odd_values_become_text_and_are_counted`.
