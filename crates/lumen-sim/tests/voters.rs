@@ -6,6 +6,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, VerifiedRecord};
 use lumen_peer::PeerConfig;
 use lumen_peer::reads::ReadError;
+use lumen_peer::ring_recovery::RecoveryOptions;
 use lumen_quorum::HistoryMap;
 use lumen_sim::disk::CrashKind;
 use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
@@ -773,4 +774,58 @@ fn two_survivors_both_vote_and_may_restart() {
         assert_settled(&simulation, 2);
         assert_exact_reads(&simulation, &peers[4], &records).await;
     });
+}
+
+/// With two machines, each peer's network time is its own clock.
+#[test]
+fn recovery_abandons_no_record_that_a_slow_clock_takes_for_a_future_one() {
+    // Only with few such records does it restart the other addresses.
+    for record_count in [6, 200] {
+        run_simulation(35, async |simulation| {
+            let peers = simulation.add_peers(6).await;
+            sleep(SETTLING_DURATION).await;
+            let (slow_peer, holder) = (&peers[4], &peers[5]);
+            slow_peer.kill();
+            let records = simulation.create_records(record_count, 100);
+            holder.save_records(&records).await;
+            peers[..4].iter().for_each(SimulatedPeer::kill);
+            let clock = simulation.get_clock(slow_peer.machine());
+            clock.set_offset_us(-36_000_000_000);
+            slow_peer.start().await;
+            sleep(SETTLING_DURATION).await;
+            let options = RecoveryOptions {
+                is_dry_run: false,
+                is_forced: true,
+            };
+            // A holder that is leaving becomes no voter, so only the collect can get its records.
+            let departure =
+                holder.call_peer(async |peer| peer.leave_network(2 * SETTLING_DURATION).await);
+            let recovery = async {
+                sleep(Duration::from_secs(5)).await;
+                slow_peer
+                    .call_peer(async move |peer| peer.recover_ring(options).await)
+                    .await
+            };
+            let (_, report) = tokio::join!(departure, recovery);
+            for record in records.iter().take(30) {
+                assert_ne!(
+                    read_record(slow_peer, record).await,
+                    Err(ReadError::NotFound)
+                );
+            }
+            let failures = report.unwrap().unwrap().failures;
+            assert!(
+                failures
+                    .iter()
+                    .any(|it| it.message.contains("dated in the future")),
+                "{failures:?}"
+            );
+            slow_peer.kill();
+            clock.set_offset_us(0);
+            slow_peer.start().await;
+            sleep(SETTLING_DURATION).await;
+            holder.force_recovery().await;
+            assert_exact_reads(&simulation, slow_peer, &records).await;
+        });
+    }
 }

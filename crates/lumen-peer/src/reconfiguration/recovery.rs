@@ -122,16 +122,17 @@ impl Reconfiguration {
             (self.propose_recovery(range, RecoveryScope::Redelivered)).await?;
         let (voting, ranges) = (&self.services.voting, proposals.list_ranges());
         let mut attempt = voting.read_state(|it| Attempt::from_histories(it, proposals.clone()));
-        let mut withholding_holders = Vec::new();
+        let mut withheld = Vec::new();
         for range in &ranges {
             let collects = holders
                 .iter()
                 .map(|it| self.collect_from_holder(it, *range));
             let results = holders.iter().zip(try_join_all(collects).await?);
-            withholding_holders
-                .extend(results.filter_map(|(holder, is_whole)| (!is_whole).then_some(holder)));
+            withheld.extend(
+                results.flat_map(|(holder, gaps)| gaps.into_iter().map(move |gap| (holder, gap))),
+            );
         }
-        if let Some(holder) = withholding_holders.first() {
+        if let Some((holder, _)) = withheld.first() {
             let mut plans = self.unfinished_recoveries.lock();
             let withheld_at =
                 (plans.get_mut(&range)).map(|it| *it.withheld_at.get_or_insert_with(Instant::now));
@@ -139,9 +140,18 @@ impl Reconfiguration {
                 return Err(RecoveryError::HolderFailed(holder.machine_id.clone()));
             }
         }
-        attempt.start_spread_under(proposals.clone());
+        // Such a record may be saved, and only the own clock may be wrong. The new voters would deny it.
+        let collected_ranges = subtract_ranges(ranges.clone(), withheld.iter().map(|it| it.1));
+        attempt.start_spread_under(proposals.clip_to_ranges(&collected_ranges));
         let epoch = proposals.iter().map(|it| it.1.get_max_epoch()).max();
         let installed = self.spread_and_install(attempt).await;
+        if let Some((holder, _)) = withheld.first() {
+            let own_machine_id = self.services.config.machine_id.clone();
+            return Err(RecoveryError::FutureRecords(
+                holder.machine_id.clone(),
+                own_machine_id,
+            ));
+        }
         if installed.list_ranges() != proposals.list_ranges() {
             let is_superseded = self.find_unused_epoch(&ranges).await > epoch.map(|it| it + 1);
             return Err(match is_superseded {
@@ -295,15 +305,15 @@ impl Reconfiguration {
         is_accepted.then_some(()).ok_or(RecoveryError::Conflict)
     }
 
-    /// Returns false if the holder has withheld single records.
+    /// Returns the addresses at which the holder has withheld single records.
     async fn collect_from_holder(
         &self,
         holder: &PeerRecord,
         range: AddressRange,
-    ) -> Result<bool, RecoveryError> {
+    ) -> Result<Vec<AddressRange>, RecoveryError> {
         let shared_ranges = Vec::from_iter(range.intersect(holder.slice.range()));
         if shared_ranges.is_empty() {
-            return Ok(true);
+            return Ok(Vec::new());
         }
         let round = self.run_round(
             holder,
@@ -320,7 +330,7 @@ impl Reconfiguration {
             return Err(RecoveryError::SpreadFailed);
         }
         let gaps = gaps.filter(|gaps| gaps.iter().all(|it| it.length() == 1));
-        (gaps.map(|gaps| gaps.is_empty())).ok_or_else(|| self.report_failed_holder(holder))
+        gaps.ok_or_else(|| self.report_failed_holder(holder))
     }
 
     fn report_failed_holder(&self, holder: &PeerRecord) -> RecoveryError {

@@ -255,6 +255,7 @@ impl Reconfiguration {
             }
             // The sender of a forwarded step knows better which peers are worth a retry.
             if matches!(step, RecoveryStep::ForwardRedelivery { .. })
+                || matches!(error, RecoveryError::FutureRecords(..))
                 // A redelivery may not have seen the new holders yet.
                 || error == RecoveryError::HoldersChanged && !matches!(step, RecoveryStep::Redeliver(_))
                 || Instant::now() > deadline.min(changed_at + RETRY_DURATION)

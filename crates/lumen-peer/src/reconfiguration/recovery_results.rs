@@ -26,11 +26,17 @@ pub enum RecoveryError {
         repair its disk or stop its peer, then recover again"
     )]
     DeliveryFailed(Arc<str>, Vec<AddressRange>),
+    /// The holder on the first machine has records that the runner, on the second, takes for future ones.
+    #[error(
+        "the holder on machine {0:?} has records that are dated in the future for machine {1:?}; \
+        correct the clocks or wait for that date, then recover again"
+    )]
+    FutureRecords(Arc<str>, Arc<str>),
     /// Another recovery or proposal interfered.
     #[error("another recovery of the range is running")]
     Conflict,
     /// The new voters did not store the records.
-    #[error("the new voters could not store the records; check their disks and quotas")]
+    #[error("the new voters could not store the records; check their disks, quotas and clocks")]
     SpreadFailed,
     /// The holders may have lost what they have been delivered, so all steps must be repeated.
     #[error("the holders of the range keep changing or losing records")]
