@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequestParts, Path};
+use axum::extract::{FromRequestParts, Path, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
+use axum::middleware::Next;
+use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use lumen_core::RecordId;
@@ -88,12 +90,34 @@ pub(super) async fn read_body(
     Ok((content.into_boxed_slice().into(), reservation))
 }
 
-/// Whether the `Accept` header names `media_type` explicitly.
+/// Whether the `Accept` header names `media_type` explicitly, with a weight above 0.
 pub(super) fn accepts_media_type(headers: &HeaderMap, media_type: &str) -> bool {
+    let is_zero_weight = |parameter: &str| {
+        (parameter.split_once('='))
+            .is_some_and(|(name, value)| name.eq_ignore_ascii_case("q") && value.parse() == Ok(0.0))
+    };
     headers
         .get_all(header::ACCEPT)
         .iter()
         .filter_map(|value| value.to_str().ok())
-        .flat_map(|value| value.split([',', ';']))
-        .any(|item| item.trim().eq_ignore_ascii_case(media_type))
+        .flat_map(|value| value.split(','))
+        .any(|item| {
+            let mut parts = item.split(';').map(str::trim);
+            (parts.next()).is_some_and(|name| name.eq_ignore_ascii_case(media_type))
+                && !parts.any(is_zero_weight)
+        })
+}
+
+/// No handler decodes a body, so a write would sign and publish the compressed bytes.
+pub(super) async fn refuse_encoded_body(
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let mut encodings = request.headers().get_all(header::CONTENT_ENCODING).iter();
+    match encodings.find(|value| !value.as_bytes().eq_ignore_ascii_case(b"identity")) {
+        Some(encoding) => Err(ApiError::InvalidRequest(format!(
+            "Content-Encoding is {encoding:?}, but the body must not be encoded"
+        ))),
+        None => Ok(next.run(request).await),
+    }
 }

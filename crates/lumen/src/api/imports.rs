@@ -122,7 +122,8 @@ impl Drop for Lease {
 #[utoipa::path(
     post, path = "/v1/imports", request_body = ImportSource,
     responses(
-        (status = 200, description = "The import is recorded"),
+        (status = 200, description = "The import is recorded",
+            headers(("lumen-import-id" = u32, description = "The ID of the import"))),
         (status = "default", description = "Error", body = ErrorResponse),
     ),
 )]

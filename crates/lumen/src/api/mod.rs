@@ -4,6 +4,7 @@ mod access;
 mod body_budget;
 mod confirmation;
 mod control;
+mod description;
 mod error;
 mod extract;
 mod import_entries;

@@ -11,9 +11,10 @@ use lumen_store::StateFiles;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use super::description::describe_api;
 use super::error::ApiError;
-use super::routes::{build_described_routes, build_page_routes, build_public_routes, describe_api};
-use super::{ApiState, access, import_log, imports, local_ids, page, unknown_parameters};
+use super::routes::{build_described_routes, build_page_routes, build_public_routes};
+use super::{ApiState, access, extract, import_log, imports, local_ids, page, unknown_parameters};
 use crate::data_directory::ApiTokens;
 
 /// The most authenticated requests in progress. Further ones get `overloaded`.
@@ -64,6 +65,7 @@ pub(crate) fn build_router(
         .merge(page::build_page_file_routes())
         .fallback(async || ApiError::NotFound("the API has no such path".into()))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)
+        .layer(middleware::from_fn(extract::refuse_encoded_body))
         .layer(middleware::from_fn(access::refuse_other_sites))
         .with_state(state)
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -79,15 +77,4 @@ pub(super) fn build_description() -> utoipa::openapi::OpenApi {
         .merge(build_page_routes())
         .merge(build_public_routes())
         .into_openapi()
-}
-
-/// Builds the description on request, so that an idle peer does not keep it in memory.
-pub(super) async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
-    let mut description = build_description();
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description
-        .components
-        .get_or_insert_default()
-        .add_security_scheme("token", scheme);
-    Json(description)
 }
