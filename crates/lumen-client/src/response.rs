@@ -12,6 +12,9 @@ use crate::types::{
     RecordPage, UNCOVERED_RANGES_HEADER,
 };
 
+/// The message of every release's `not_found` for a path without an endpoint.
+const UNKNOWN_PATH_MESSAGE: &str = "the API has no such path";
+
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -45,7 +48,9 @@ pub enum ClientError {
     #[error("record {0} is not yet saved; repeat this once it is")]
     Unsaved(RecordId),
     /// The response violates the API.
-    #[error("the peer's response is invalid: {0}")]
+    #[error(
+        "the peer's response is invalid: {0}. If it runs another release of lumen, restart it with this one"
+    )]
     InvalidResponse(String),
 }
 
@@ -71,6 +76,10 @@ pub(super) fn parse_error(response: &Response<Bytes>, cause: impl ToString) -> C
     match serde_json::from_slice(response.body()) {
         Ok(ErrorResponse { retractions, .. }) if !retractions.is_empty() => {
             ClientError::Withdrawn(retractions)
+        }
+        // `not_found` would be taken for the absence of a record.
+        Ok(ErrorResponse { error, .. }) if error.message == UNKNOWN_PATH_MESSAGE => {
+            ClientError::InvalidResponse(error.message)
         }
         Ok(ErrorResponse { error, .. }) => ClientError::Api {
             status: response.status(),
@@ -129,4 +138,12 @@ pub(super) fn parse_page_headers<R>(
             .map(str::parse)
             .transpose()?,
     })
+}
+
+#[test]
+fn missing_endpoint_is_no_missing_record() {
+    let body = r#"{"error": {"code": "not_found", "message": "the API has no such path"}}"#;
+    let error = parse_error(&Response::new(body.into()), StatusCode::NOT_FOUND);
+    assert_eq!(error.code(), None);
+    assert!(error.to_string().contains("another release"));
 }

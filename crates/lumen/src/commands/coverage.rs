@@ -11,9 +11,18 @@ use super::context::{Context, Outcome};
 use super::format::{format_range, format_ring_share, format_table};
 use crate::api::Coverage;
 
+/// Replaces the findings of a paused peer, to which all others seem to be missing.
+pub(super) const PAUSE_MESSAGE: &str =
+    "This peer is paused, so it reaches no other. Run `lumen resume`, and try again.";
+
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
-    let coverage = context.create_client()?.measure_coverage().await?;
-    context.print_result(&coverage, format_coverage)?;
+    let client = context.create_client()?;
+    let coverage = client.measure_coverage().await?;
+    let is_paused = client.get_status().await?.is_paused;
+    context.print_result(&coverage, |coverage| match is_paused {
+        true => PAUSE_MESSAGE.into(),
+        false => format_coverage(coverage),
+    })?;
     let lacks_quorum = !coverage.ranges_without_quorum.is_empty();
     Ok(
         if lacks_quorum || coverage.ranges.iter().any(is_under_replicated) {

@@ -1,6 +1,7 @@
 //! `lumen put`.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
@@ -13,6 +14,7 @@ use super::format::describe_pending_location;
 use super::input::{parse_time, read_input};
 use crate::api::{WriteResult, WriteStatus};
 use crate::client::{Client, ClientError};
+use crate::platform::listen_for_termination;
 
 /// The timeout of the first request, whose result shows that the record is stored.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -86,13 +88,24 @@ async fn save_payload(
         };
         retry_until_admitted(deadline, send_request).await
     };
-    let result = match write_payload(FIRST_REQUEST_TIMEOUT).await {
+    let mut interruption = pin!(listen_for_termination()?);
+    let mut write_until_interrupted = async |max_timeout| {
+        tokio::select! {
+            biased;
+            () = &mut interruption => None,
+            result = write_payload(max_timeout) => Some(result),
+        }
+    };
+    let create_interruption_error = || add_retry_advice(anyhow!("interrupted"), time);
+    let first_result = write_until_interrupted(FIRST_REQUEST_TIMEOUT).await;
+    let result = match first_result.ok_or_else(create_interruption_error)? {
         Ok(result) if result.status != WriteStatus::Pending => return Ok((result, time)),
-        first_result => match write_payload(Duration::MAX).await {
-            Err(error) if matches!(error, ClientError::Connection(_)) || is_overloaded(&error) => {
-                first_result
-            }
-            result => result,
+        // A refusal for overload leaves the first outcome in force. A request without a response
+        // may have stored the record, so it can only be ignored if the first one did.
+        first_result => match (first_result, write_until_interrupted(Duration::MAX).await) {
+            (first_result, Some(Err(error))) if is_overloaded(&error) => first_result,
+            (Ok(result), None | Some(Err(ClientError::Connection(_)))) => Ok(result),
+            (_, result) => result.ok_or_else(create_interruption_error)?,
         },
     };
     match result {

@@ -52,6 +52,11 @@ async fn exit_codes_distinguish_error_usage_absence_and_pending() -> Result<()> 
     build(&["pause"]).assert().success();
     assert!(get_stdout(&mut build(&["status"])).contains("paused: no network traffic"));
     assert!(get_stdout(&mut build(&["status"])).contains("Problem: Network traffic is paused"));
+    for arguments in [&["coverage"][..], &["leave", "--timeout-ms=100"]] {
+        let assertion = build(arguments).assert().code(4);
+        assert!(str::from_utf8(&assertion.get_output().stdout)?.contains("lumen resume"));
+    }
+    assert_failure(&mut build(&["recover", "--force"]), 4, "lumen resume");
     build(&["get", &absent_id]).assert().code(4);
     assert_failure(&mut build(&["sync"]), 4, "no online neighbor");
     let pending = build(&["put", "--timeout-ms=100"])
@@ -63,6 +68,18 @@ async fn exit_codes_distinguish_error_usage_absence_and_pending() -> Result<()> 
         .parse()?;
     build(&["resume"]).assert().success();
     wait_until_saved(cluster.get_client(3), id).await.map(drop)
+}
+
+#[tokio::test]
+async fn leave_of_an_empty_voter_without_a_quorum_does_not_blame_the_disk() -> Result<()> {
+    let mut cluster = TestCluster::start(5).await?;
+    (cluster.peers[4].wait_for_status(TIMEOUT, |status| status.min_voter_count == 5)).await?;
+    cluster.peers[..4].iter_mut().for_each(PeerProcess::kill);
+    let mut command = cluster.build_command(4, &["leave", "--timeout-ms=1000"]);
+    let assertion = command.assert().code(4);
+    let text = str::from_utf8(&assertion.get_output().stdout)?;
+    assert!(text.contains("its votes"), "{text}");
+    Ok(())
 }
 
 #[tokio::test]

@@ -1,14 +1,18 @@
 //! `lumen put` exits with 4 only for a record that is stored.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
 use lumen::cluster::{PeerProcess, poll_until};
+use lumen_client::data_directory::{ApiTokens, publish_api_address};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::import_export::build_import;
 use crate::support::{
-    BINARY, TIMEOUT, TestCluster, assert_failure, create_records_of_size, get_stdout,
+    BINARY, TIMEOUT, TestCluster, assert_failure, build_command, create_records_of_size, get_stdout,
 };
 
 #[tokio::test]
@@ -108,4 +112,52 @@ async fn writes_without_a_quorum_are_reported_on_four_machines_and_saved_after_a
         Ok((status.pending_write_count == 0).then_some(()))
     })
     .await
+}
+
+#[tokio::test]
+async fn interrupted_put_identifies_its_record() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let child = Command::new(BINARY)
+        .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
+        .args(["put", "--timeout-ms", "180000"])
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    (cluster.peers[0].wait_for_status(TIMEOUT, |status| status.pending_write_count == 1)).await?;
+    kill_process(Pid::from_child(&child), Signal::INT)?;
+    let output = child.wait_with_output()?;
+    let stderr = String::from_utf8(output.stderr)?;
+    // Either the first response had arrived, or it had not.
+    match output.status.code() {
+        Some(4) => assert_eq!(output.stdout.trim_ascii().len(), 64),
+        code => assert!(
+            code == Some(1) && stderr.contains("--timestamp "),
+            "{stderr}"
+        ),
+    }
+    Ok(())
+}
+
+#[test]
+fn put_that_loses_its_connection_after_an_overload_may_be_stored() -> Result<()> {
+    let (directory, listener) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?);
+    ApiTokens::load_or_create(directory.path())?;
+    let _publication = publish_api_address(directory.path(), listener.local_addr()?)?;
+    let body = r#"{"error": {"code": "overloaded", "message": "retry later"}}"#;
+    let refusal = format!(
+        "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let server = std::thread::spawn(move || {
+        [refusal.as_str(), ""].into_iter().try_for_each(|response| {
+            let (mut stream, _) = listener.accept()?;
+            (BufReader::new(&stream).lines().map_while(Result::ok)).find(String::is_empty);
+            stream.write_all(response.as_bytes())
+        })
+    });
+    let arguments = ["put", "--timeout-ms=0", "--timestamp=2024-05-01"];
+    let mut command = build_command(directory.path(), &arguments);
+    assert_failure(command.write_stdin(""), 1, "creates no second record");
+    Ok(server.join().expect("the server does not panic")?)
 }
