@@ -116,20 +116,25 @@ fn find_problem(status: &ReachabilityStatus, counts: &NeighborCounts) -> Option<
     let (count, reachable_count) = (counts.unsuspected_count, status.reachable_neighbor_count);
     let public_count =
         status.public_neighbor_count + usize::from(status.state == ReachabilityState::Public);
+    let reachable_neighbors = match reachable_count {
+        0 => "No neighbor is".to_owned(),
+        1 => "Only 1 neighbor is".to_owned(),
+        _ => format!("Only {reachable_count} neighbors are"),
+    };
     let (code, cause) = if status.state == ReachabilityState::Unreachable {
         let cause = "Other peers cannot contact this one: it is behind a NAT or a firewall, and no \
             public peer or relay introduces it.";
         ("unreachable", cause.to_owned())
     } else if counts.lacks_reachable_quorum && reachable_count >= count {
         let message = format!(
-            "Only {reachable_count} neighbors are reachable, so writes may stay pending. The others \
+            "{reachable_neighbors} reachable, so writes may stay pending. The others \
             have stopped answering. Check that they are running, and the network connection."
         );
         return Some(Problem::new("too_few_reachable", message));
     } else if counts.lacks_reachable_quorum || 4 * reachable_count < 3 * count {
         let cause = format!(
-            "Only {reachable_count} neighbors are reachable, so writes may stay pending. Another {} \
-            are behind NAT without an introducer.",
+            "{reachable_neighbors} reachable, so writes may stay pending. Neighbors behind NAT \
+            without an introducer: {}.",
             count - reachable_count
         );
         ("too_few_reachable", cause)

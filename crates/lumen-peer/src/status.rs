@@ -44,6 +44,9 @@ pub struct PeerStatus {
     /// Those of them that are on 4 machines, and wait only for a quorum of their voters.
     #[serde(default)]
     pub replicated_write_count: u64,
+    /// The own records that retractions have removed.
+    #[serde(default)]
+    pub withdrawn_write_count: u64,
     /// The writes that damage has left without a record and a receipt, until they return or are dismissed.
     #[serde(default)]
     pub lost_write_count: u64,
@@ -107,6 +110,7 @@ pub(crate) fn get_status(
         received_record_count: 0,
         pending_write_count: store.pending_write_count,
         replicated_write_count: 0,
+        withdrawn_write_count: services.store.get_withdrawn_write_count(),
         lost_write_count: 0,
         has_uncounted_loss: false,
         neighbor_count: services.membership.get_neighborhood().neighbors.len(),

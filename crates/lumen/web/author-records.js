@@ -4,8 +4,13 @@ import { sendRequest } from "./api.js";
 import { createElement, createErrorNotice, createNotice, getElement, setChildren } from "./dom.js";
 import { FIRST_CURSOR, formatCount, formatCursorShare, formatLocalTime, formatQuantity } from "./format.js";
 import { createRecordTable } from "./own-records.js";
+import { getWriteVersion } from "./snapshot.js";
 
 const MAX_RECORD_COUNT = 1000;
+
+let writeVersion = null;
+/** The `writeVersion` at the start of the latest search, or null. */
+let searchedVersion = null;
 
 export function initializeAuthorRecords() {
   const button = getElement("find-author-records");
@@ -17,7 +22,15 @@ export function initializeAuthorRecords() {
   });
 }
 
+export function updateAuthorRecords(status) {
+  writeVersion = getWriteVersion(status);
+  const isOutdated = searchedVersion !== null && searchedVersion !== writeVersion;
+  getElement("author-records-warning").hidden = !isOutdated;
+  getElement("author-records-panel").classList.toggle("stale", isOutdated);
+}
+
 async function searchRecords() {
+  searchedVersion = writeVersion;
   const createDetail = (text) => createElement("p", { class: "muted" }, text);
   const records = [];
   let [cursor, isIncomplete] = [FIRST_CURSOR, false];

@@ -1,7 +1,7 @@
 // Polls the peer while the tab is visible, and passes the results to the panels.
 
 import { sendRequest, sleep, startSession } from "./api.js";
-import { initializeAuthorRecords } from "./author-records.js";
+import { initializeAuthorRecords, updateAuthorRecords } from "./author-records.js";
 import { initializeCoverage, updateCoverage } from "./coverage.js";
 import { getElement, markCommands, setChildren } from "./dom.js";
 import { formatLocalTime } from "./format.js";
@@ -10,11 +10,11 @@ import { updateImport } from "./import.js";
 import { initializeLookup, updateLookup } from "./lookup.js";
 import { renderOverview } from "./overview.js";
 import { initializeOwnRecords, updateOwnRecords } from "./own-records.js";
-import { initializeRecordSearch } from "./record-search.js";
+import { initializeRecordSearch, updateRecordSearch } from "./record-search.js";
 import { initializeRegions, updateRegions } from "./regions.js";
 import { renderNeighbors, renderRing } from "./ring.js";
 import { updateTraffic } from "./traffic.js";
-import { initializeDatasets } from "./withdrawal.js";
+import { initializeDatasets, updateDatasets } from "./withdrawal.js";
 
 const POLL_INTERVAL_MS = 1000;
 const CATCH_UP_POLL_INTERVAL_MS = 250;
@@ -29,14 +29,17 @@ async function updatePanels() {
   const [status, { peers }, { imports }] = await Promise.all(["/v1/status", "/v1/peers", "/v1/imports"].map((path) => sendRequest(path, { signal })));
   await updateImport(imports);
   getElement("panels").hidden = false;
+  updateCoverage(status, peers);
   renderOverview(status, imports);
   renderRing(status, peers);
   renderNeighbors(status, peers);
   renderImportLog(imports);
   updateTraffic(status);
   updateRegions(status);
-  updateCoverage(status, peers);
   updateOwnRecords(status);
+  updateRecordSearch(status);
+  updateAuthorRecords(status);
+  updateDatasets(status, imports);
   updateLookup(status);
   updatedAt = Date.now();
   return status;

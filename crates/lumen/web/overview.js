@@ -1,6 +1,6 @@
 // The peer's state, problems and totals.
 
-import { hasCoverageShortfall } from "./coverage.js";
+import { getCoverageFault } from "./coverage.js";
 import { createElement, getElement, markCommands, setChildren, setText } from "./dom.js";
 import { formatBytes, formatCount, formatEstimate, formatQuantity, formatRange, formatRingShare } from "./format.js";
 import { createUnfinishedItems } from "./import-log.js";
@@ -15,13 +15,13 @@ const STATE_DESCRIPTIONS = {
 export function renderOverview(status, imports) {
   const { store, sync, problems } = status;
   const state = status.is_paused ? "paused" : status.state;
-  const needsAttention = (problems.length > 0 || hasCoverageShortfall()) && state !== "paused";
+  const needsAttention = (problems.length > 0 || describeDoubt(status)) && state !== "paused";
   getElement("state").className = `state ${needsAttention ? "warning" : state}`;
   const texts = {
     state: describeState(state, status),
     identity: `Peer ${status.peer_id.slice(0, 8)} on ${status.machine_id}`,
     "record-count": formatCount(status.record_count),
-    "record-detail": describeOwnRecords(store),
+    "record-detail": describeOwnRecords(store, status.withdrawn_write_count),
     "slice-share": formatRingShare(status.slice.length),
     "slice-detail": formatRange(status.slice),
     "fetched-count": formatCount(status.received_record_count),
@@ -38,16 +38,25 @@ export function renderOverview(status, imports) {
   setChildren("problems", createUnfinishedItems(imports), items);
 }
 
-function describeState(state, { problems, sync }) {
+/** What the page sees before the peer reports it as a problem, or null. */
+function describeDoubt({ neighbor_count: count, reachability: { reachable_neighbor_count: reachableCount } }) {
+  if (getCoverageFault()) return `Coverage shows ${getCoverageFault()}`;
+  // In a large neighborhood, a few peers are always on their way out.
+  return 4 * reachableCount < 3 * count ? `${formatCount(count - reachableCount)} of ${formatQuantity(count, "neighbor")} cannot be reached` : null;
+}
+
+function describeState(state, status) {
+  const { problems, sync } = status;
   if (state === "paused") return STATE_DESCRIPTIONS.paused;
   const [name] = STATE_DESCRIPTIONS[state].split(":");
   if (problems.length > 0) return `${name}, with ${formatQuantity(problems.length, "problem")}`;
   if (sync.remaining_record_count > 0) return `${name}: ${formatEstimate(sync.remaining_record_count, "record")} left to fetch`;
-  return hasCoverageShortfall() ? `${name}, but Coverage shows too few copies` : STATE_DESCRIPTIONS[state];
+  return describeDoubt(status) ? `${name}, but ${describeDoubt(status)}` : STATE_DESCRIPTIONS[state];
 }
 
-function describeOwnRecords({ own_record_count: count, missing_saved_record_count: missingCount }) {
-  return `${formatCount(count)} written here${missingCount > 0 ? `, and ${formatCount(missingCount)} to fetch again after disk damage` : ""}`;
+function describeOwnRecords({ own_record_count: count, missing_saved_record_count: missingCount }, withdrawnCount) {
+  const withdrawals = withdrawnCount > 0 ? `, counting withdrawals; ${formatCount(withdrawnCount)} withdrawn` : "";
+  return `${formatCount(count)} written here${withdrawals}${missingCount > 0 ? `, and ${formatCount(missingCount)} to fetch again after disk damage` : ""}`;
 }
 
 function describeCatchUp({ active_source_count: sourceCount, remaining_record_count: remainingCount, ...sync }) {

@@ -4,7 +4,7 @@ import { sendRequest } from "./api.js";
 import { createButton, createElement, createTable, getElement, setChildren, setText } from "./dom.js";
 import { formatCount, formatQuantity, formatTimestamp, getPayloadText, parseFields } from "./format.js";
 import { showRecord } from "./lookup.js";
-import { Snapshot } from "./snapshot.js";
+import { Snapshot, getWriteVersion } from "./snapshot.js";
 
 const RECORD_LIMITS = [20, 200, 1000];
 /** A look-up shows all fields in full. */
@@ -14,6 +14,7 @@ const SEGMENTER = new Intl.Segmenter();
 
 let limitIndex = 0;
 let ownRecordCount = 0;
+let withdrawnCount = 0;
 
 const snapshot = new Snapshot("own-records", { request: () => sendRequest(`/v1/recent-writes?limit=${RECORD_LIMITS[limitIndex]}`), render: renderRecords });
 
@@ -25,8 +26,8 @@ export function initializeOwnRecords() {
 }
 
 export function updateOwnRecords(status) {
-  ownRecordCount = status.store.own_record_count;
-  snapshot.update(JSON.stringify([ownRecordCount, status.store.own_record_bytes, status.pending_write_count, limitIndex]));
+  [ownRecordCount, withdrawnCount] = [status.store.own_record_count, status.withdrawn_write_count];
+  snapshot.update(JSON.stringify([getWriteVersion(status), status.pending_write_count, limitIndex]));
 }
 
 /** Has one column per payload field. A listing of the network gives no `status`. */
@@ -39,12 +40,18 @@ export function createRecordTable(label, records) {
   const notice = createElement("p", { class: "muted" }, `The table omits ${formatQuantity(omittedCount, "column")}. Choose an ID for all fields.`);
   const rows = records.map((record, index) => [
     createButton({ class: "link", title: record.id }, `${record.id.slice(0, 8)}…`, () => showRecord(record.id)),
-    ...(hasStatus ? [createElement("span", { class: `state ${record.status}` }, record.status)] : []),
+    ...(hasStatus ? [createStatus(record)] : []),
     ...names.map((name) => shortenText(payloads[index].get(name) ?? "")),
     formatTimestamp(record.timestamp_us),
   ]);
   const table = createTable(label, ["ID", ...(hasStatus ? ["Status"] : []), ...names, "Timestamp"], rows);
   return records.length > 0 ? [table, ...(omittedCount > 0 ? [notice] : [])] : [];
+}
+
+/** A retraction's ID starts like its target's, so a plain "saved" would seem to describe the withdrawn record. */
+function createStatus({ status, target }) {
+  if (!target) return createElement("span", { class: `state ${status}` }, status);
+  return createElement("span", { class: `state ${status === "saved" ? "withdrawn" : status}` }, `withdrawal ${status}`);
 }
 
 /** Cuts `text` between two grapheme clusters. */
@@ -60,8 +67,9 @@ function renderRecords({ records }) {
   // A response ends at 2 MiB.
   const hasMore = records.length >= RECORD_LIMITS[limitIndex] && records.length < Math.min(ownRecordCount, RECORD_LIMITS.at(-1));
   const advice = !hasMore && records.length < ownRecordCount ? " The list has no room for more. For all of them, run lumen export --author me." : "";
+  const withdrawals = withdrawnCount > 0 || records.some((record) => record.target) ? ", counting withdrawals" : "";
   setText("own-records-detail", records.length > 0
-    ? `The latest ${formatCount(records.length)} of ${formatQuantity(Math.max(ownRecordCount, records.length), "record")} written through this peer, pending ones first. Choose an ID for the whole record.${advice}`
+    ? `The latest ${formatCount(records.length)} of ${formatQuantity(Math.max(ownRecordCount, records.length), "record")} written through this peer${withdrawals}, pending ones first. Choose an ID for the whole record.${advice}`
     : "Nothing was written through this peer yet. Import a file above.");
   if (!hasMore && document.activeElement === getElement("more-records")) getElement("own-records").firstChild?.focus({ preventScroll: true });
   getElement("more-records").hidden = !hasMore;

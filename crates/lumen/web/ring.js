@@ -71,7 +71,9 @@ function createOverlapBar(slice, peer) {
 
 export function renderNeighbors(status, peers) {
   const { state, reachable_neighbor_count: reachableCount, public_neighbor_count: publicCount } = status.reachability;
-  setText("reachability", `${REACHABILITY_DESCRIPTIONS[state]} Reachable neighbors: ${formatCount(reachableCount)}. Public ones: ${formatCount(publicCount)}.`);
+  setText("reachability", status.is_paused
+    ? "This peer is paused, so it reaches no other, and no other reaches it."
+    : `${REACHABILITY_DESCRIPTIONS[state]} Reachable neighbors: ${formatCount(reachableCount)}. Public ones: ${formatCount(publicCount)}.`);
   const rows = peers.map((peer) => {
     const cells = [
       createElement("code", { title: peer.peer_id }, peer.peer_id.slice(0, 8)),

@@ -3,11 +3,14 @@
 import { createErrorNotice, getElement, setChildren, setText } from "./dom.js";
 import { formatLocalTime } from "./format.js";
 
-/** The pause is this multiple of the last request's duration, so one tab costs the peer a tenth of a core. */
+/** By default the pause is this multiple of the last request's duration, so one tab costs the peer a tenth of a core. */
 const PAUSE_FACTOR = 10;
 const MAX_PAUSE_MS = 30_000;
 /** Outdated data is marked as old unless it is replaced within this time. */
 const GRACE_PERIOD_MS = 2000;
+
+/** A text that changes with each write or withdrawal of an own record. */
+export const getWriteVersion = ({ store, withdrawn_write_count: count }) => `${store.own_record_count} ${store.own_record_bytes} ${count}`;
 
 /** Keeps the data of the panel `name` current, or else marks it as old. */
 export class Snapshot {
@@ -18,14 +21,19 @@ export class Snapshot {
   #isLoading = false;
 
   /** The elements `NAME-panel`, `NAME-age` and `NAME-error` exist. `render` gets the result of `request`. */
-  constructor(name, { request, render, maxAgeMs = Infinity, minPauseMs = 0 }) {
-    Object.assign(this, { name, request, render, maxAgeMs, minPauseMs });
+  constructor(name, { request, render, maxAgeMs = Infinity, pauseMs }) {
+    Object.assign(this, { name, request, render, maxAgeMs, pauseMs });
+  }
+
+  /** Whether the data was requested at `version`. */
+  hasVersion(version) {
+    return version === this.#loaded?.version;
   }
 
   /** `version` is a text that changes whenever the data does. */
   update(version, isAutomatic = true) {
     this.#version = version;
-    const isOutdated = version !== this.#loaded?.version || Date.now() - this.#loaded.time > this.maxAgeMs;
+    const isOutdated = !this.hasVersion(version) || Date.now() - this.#loaded.time > this.maxAgeMs;
     this.#outdatedSince = isOutdated ? (this.#outdatedSince ?? performance.now()) : null;
     this.#markAge(isOutdated && performance.now() - this.#outdatedSince > GRACE_PERIOD_MS);
     if (isOutdated && isAutomatic && performance.now() >= this.#nextRequestAt) this.load();
@@ -45,8 +53,8 @@ export class Snapshot {
       setChildren(`${this.name}-error`, createErrorNotice(error));
       if (this.#loaded) this.#loaded.version = null;
     }
-    const pause = Math.min(PAUSE_FACTOR * (performance.now() - startedAt), MAX_PAUSE_MS);
-    this.#nextRequestAt = performance.now() + Math.max(pause, this.minPauseMs);
+    const pause = this.pauseMs ?? Math.min(PAUSE_FACTOR * (performance.now() - startedAt), MAX_PAUSE_MS);
+    this.#nextRequestAt = performance.now() + pause;
     this.#isLoading = false;
   }
 

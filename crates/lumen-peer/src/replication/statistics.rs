@@ -31,7 +31,7 @@ pub struct ReplicationStatus {
     pub transfer_bytes: u64,
     /// The sources from which catch-up is now fetching.
     pub active_source_count: u64,
-    /// An estimate of the records that catch-up has yet to fetch; 0 until a source has sent any.
+    /// An estimate of the records that catch-up has yet to fetch; 0 until a source has answered.
     pub remaining_record_count: u64,
 }
 

@@ -41,15 +41,21 @@ impl Voting {
 
     /// Says which machines the slice waits for.
     pub fn find_problem(&self) -> Option<Problem> {
+        let held_range = self.read_state(|state| state.held_range());
         let missing_quorums = self.missing_quorums.lock();
         let damaged =
             BTreeSet::from_iter(missing_quorums.iter().flat_map(|it| &it.damaged_machines));
         let missing = missing_quorums.iter().flat_map(|it| &it.missing_machines);
         let missing = BTreeSet::from_iter(missing.filter(|it| !damaged.contains(it)));
-        let mut message =
-            "Part of this slice has no quorum. New records there stay pending, and a missing \
-            record is reported as unavailable."
-                .to_owned();
+        let ranges = missing_quorums.iter().map(|it| it.range);
+        let subject = match subtract_ranges(vec![held_range], merge_ranges(ranges)).is_empty() {
+            true => "This slice",
+            false => "Part of this slice",
+        };
+        let mut message = format!(
+            "{subject} has no quorum. New records there stay pending, and a missing record is \
+            reported as unavailable."
+        );
         if !damaged.is_empty() {
             let machines = format_machines(&damaged);
             message += &format!(

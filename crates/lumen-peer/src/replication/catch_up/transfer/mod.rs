@@ -364,9 +364,12 @@ impl Transfer<'_> {
         }
         for unit in &self.running {
             let progress = unit.monitor.get_progress();
-            received_count += progress.records_received;
-            announced_count += u64::from(progress.remaining_count);
-            known_length += unit.range.length() * progress.records_received.min(1);
+            // `remaining_count` covers only what discovery has found so far.
+            if let Some(missing_count) = progress.missing_count {
+                received_count += progress.records_received;
+                announced_count += missing_count - progress.records_received;
+                known_length += unit.range.length();
+            }
         }
         let incomplete = get_incomplete_ranges(&self.replication.slice.get_slice());
         let total_length = incomplete.iter().map(|range| range.length()).sum();
