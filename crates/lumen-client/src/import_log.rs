@@ -55,6 +55,12 @@ pub struct ImportProgress {
     pub plan: Option<PublicationPlan>,
     /// The new rows that are known to be on the peer's disk. There may be more, unless `is_count_exact`.
     pub published_count: u64,
+    /// The records that `--replace` withdraws.
+    #[serde(default)]
+    pub withdrawn_count: u64,
+    /// The records that the network has refused, because they were withdrawn. Known at the end.
+    #[serde(default)]
+    pub refused_count: u64,
 }
 
 /// The body of `PUT /v1/imports/{id}`.

@@ -117,6 +117,7 @@ pub async fn run_import(
     let result = import_file.await;
     if let Some(recorder) = recorder {
         let report = result.as_ref().map(|it| it.report.unwrap_or_default());
+        recorder.set_report(report.unwrap_or_default());
         let deferral = report.ok().and_then(|report| report.describe_deferral());
         match deferral {
             Some(message) => recorder.finish(Err(&anyhow!(message))).await,
@@ -179,6 +180,9 @@ async fn publish_rows(
     let mut notes = block_in_place(|| comparison.describe_withdrawals(&plan))?;
     notes.extend((!notes.is_empty()).then(|| WITHDRAWAL_LIMITS.into()));
     let Some((submitter, recorder)) = publisher else {
+        if report.duplicate_count > 0 && !file.timestamps.is_empty() {
+            notes.push("Rows that are already published keep their timestamps.".into());
+        }
         summary.notes.extend(notes);
         report.pending_count = count_pending_records(client, &plan.pending_ids).await?;
         return Ok((summary, report));

@@ -34,6 +34,7 @@ struct Reporter {
     progress: ProgressBar,
     /// The plan, and the value of [`ImportUpdate::extended_ids`].
     plan: OnceLock<(PublicationPlan, Vec<u32>)>,
+    report: OnceLock<ImportReport>,
 }
 
 impl ImportRecorder {
@@ -60,6 +61,7 @@ impl ImportRecorder {
             lease: retry_while_overloaded(|| client.start_import(source)).await?,
             progress: progress.clone(),
             plan: OnceLock::new(),
+            report: OnceLock::new(),
         });
         let task_reporter = reporter.clone();
         let task = tokio::spawn(async move {
@@ -117,6 +119,11 @@ impl ImportRecorder {
         self.reporter.send_update(None).await
     }
 
+    /// Gives [`Self::finish`] the final counts of an import.
+    pub fn set_report(&self, report: ImportReport) {
+        self.reporter.report.get_or_init(|| report);
+    }
+
     /// If the peer cannot be told, it keeps the import as unfinished, and a repetition clears that.
     /// `result` has the number of pending records.
     pub async fn finish(self, result: Result<usize, &anyhow::Error>) {
@@ -141,7 +148,10 @@ impl Reporter {
         let position = self.progress.position();
         let length = self.progress.length().unwrap_or(0);
         let new_count = plan.as_ref().map_or(0, |plan| plan.new_count);
+        let report = self.report.get().copied().unwrap_or_default();
         let progress = ImportProgress {
+            withdrawn_count: report.withdrawn_count as u64,
+            refused_count: report.refused_count as u64,
             phase: self.progress.message(),
             phase_fraction: position as f64 / length.max(1) as f64,
             published_count: new_count.saturating_sub(length.saturating_sub(position)),

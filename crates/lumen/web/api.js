@@ -13,7 +13,7 @@ export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resol
 
 /**
  * Returns the JSON response. A thrown error has the API's `code`, or `unreachable`, and a message
- * that names the next step. `options.messages` has the messages for this request, by code.
+ * that names the next step. `options.messages` has the messages for this request, by code: texts, or functions of the API's message.
  */
 export async function sendRequest(path, options = {}, token = sessionStorage.getItem(TOKEN_KEY)) {
   const headers = { Authorization: `Bearer ${token}`, Accept: "application/json" };
@@ -22,7 +22,8 @@ export async function sendRequest(path, options = {}, token = sessionStorage.get
     .catch(() => ({ code: "unreachable" }));
   if (!code) return body;
   const fallback = `The peer reports: ${message}. Run \`lumen status\` for the cause, then try again.`;
-  throw Object.assign(new Error(options.messages?.[code] ?? ERROR_MESSAGES[code] ?? fallback), { code, retractions });
+  const text = options.messages?.[code] ?? ERROR_MESSAGES[code] ?? fallback;
+  throw Object.assign(new Error(typeof text === "function" ? text(message) : text), { code, retractions });
 }
 
 /** Exchanges the login code in the URL, if there is one, for a session token. Returns whether it did. */

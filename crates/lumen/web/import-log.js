@@ -17,13 +17,20 @@ function describeProgress({ plan, published_count: publishedCount, is_count_exac
 
 /** Describes the outcome of an import, or its progress. */
 export function describeImport(entry) {
-  const records = formatQuantity(entry.plan?.new_count ?? 0, "record");
-  const duplicates = entry.plan?.duplicate_count > 0 && !entry.is_withdrawal ? ` ${formatQuantity(entry.plan.duplicate_count, "row")} had been published before.` : "";
+  const newCount = Math.max((entry.plan?.new_count ?? 0) - entry.refused_count, 0);
+  const records = formatQuantity(newCount, "record");
+  const otherCounts = entry.is_withdrawal ? "" : [
+    [entry.plan?.duplicate_count, "row", "had been published before"],
+    [entry.refused_count, "record", "refused as withdrawn"],
+    [entry.withdrawn_count, "record", "withdrawn"],
+  ].map(([count, noun, predicate]) => (count > 0 ? ` ${formatQuantity(count, noun)} ${predicate}.` : "")).join("");
+  const pendingCount = formatCount(entry.pending_count);
+  const pending = entry.pending_count > newCount ? `. Counting earlier rows and withdrawals, up to ${pendingCount} are pending` : `, with up to ${pendingCount} pending`;
   return {
     running: entry.plan ? `Running: ${describeProgress(entry)}.` : `Running: ${entry.phase || "Starting"}…`,
-    saved: `${records} ${entry.is_withdrawal ? "withdrawn" : "saved"}.${duplicates}`,
-    pending: `${records} ${entry.is_withdrawal ? "withdrawn" : "published"}, with up to ${formatCount(entry.pending_count)} pending: on this peer's disk, but not yet saved. “Pending writes” shows what they wait for. ` +
-      `Keep the peer running; it saves them when enough machines are online.${duplicates}`,
+    saved: `${records} ${entry.is_withdrawal ? "withdrawn" : "saved"}.${otherCounts}`,
+    pending: `${records} ${entry.is_withdrawal ? "withdrawn" : "published"}${pending}: on this peer's disk, but not yet saved. “Pending writes” shows what they wait for. ` +
+      `Keep the peer running; it saves them when enough machines are online.${otherCounts}`,
     refused: `Refused: ${entry.error}`,
     unfinished: `Unfinished: ${describeProgress(entry)}. Continue or dismiss it at the top of the page.`,
     continued: `Stopped early, and continued by a later ${entry.is_withdrawal ? "withdrawal" : "import"}.`,

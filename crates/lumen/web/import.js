@@ -16,7 +16,7 @@ const LINE_OPTIONS = ["header_line", "last_line"];
 /** These permit a publication or a withdrawal, as the value `include` of any option does. Each covers one import of one dataset. */
 const PERMISSION_OPTIONS = ["forget", "replace", "append", "add_columns", "skip_equal_rows", "keep_equal_rows"];
 const ERROR_MESSAGES = {
-  not_found: "The peer no longer has this upload: it was replaced, it expired, or the peer restarted. " +
+  not_found: (cause) => `The peer no longer has this file: ${cause}. ` +
     "“Recent imports” shows whether it was published. If not, choose the file and press Preview again.",
   overloaded: "Another file is being uploaded or imported. Wait until that ends, then try again.",
 };
@@ -88,8 +88,7 @@ function isContinuedFile(file) {
 /** Returns the notices about the options `cleared` and those before. */
 function addClearanceNotice(cleared, cause, advice = "") {
   const labels = Object.keys(cleared).map(formatLabel);
-  if (labels.length === 0) return [];
-  clearanceNotices.push(createNotice("", `These choices ${cause}, and are cleared: ${labels.join(", ")}.${advice}`));
+  if (labels.length > 0) clearanceNotices.push(createNotice("", `These choices ${cause}, and are cleared: ${labels.join(", ")}.${advice}`));
   return clearanceNotices;
 }
 
@@ -249,11 +248,12 @@ function describeUpload() {
   clearPermissions("were for the previous import");
   const { report } = upload;
   const entry = imports.find(({ id, state }) => id === upload.import_id && state !== "running");
-  return [createOutcome(entry ?? { state: report.pending_count > 0 ? "pending" : "saved", plan: report, pending_count: report.pending_count })];
+  return [createOutcome(entry ?? { state: report.pending_count > 0 ? "pending" : "saved", plan: report, ...report })];
 }
 
 function createOutcome(entry) {
-  const withdrawnCount = upload.report?.withdrawn_count;
+  // The description of an import that has ended normally has this count already.
+  const withdrawnCount = ["saved", "pending"].includes(entry.state) ? 0 : upload.report?.withdrawn_count;
   const deferredCount = entry.state === "continued" ? 0 : upload.report?.deferred_count;
   return createElement("p", { id: "import-outcome", class: `notice ${entry.state}` },
     describeImport(entry),

@@ -5,6 +5,7 @@ import { createButton, createElement, createErrorNotice, createNotice, getElemen
 import { formatQuantity, formatTimestamp, getPayloadText, parseFields } from "./format.js";
 import { startWithdrawal } from "./withdrawal.js";
 
+const WITHDRAWN_MESSAGE = "This record was withdrawn.";
 const ERROR_MESSAGES = {
   not_found: "No record has this ID. Check the ID; a record from the last 10 minutes may still appear.",
   unavailable: "The record was not found, but no quorum of voters confirmed that it does not exist. Try again later.",
@@ -17,24 +18,30 @@ const WRITE_DESCRIPTIONS = {
   lost: "damaged on this peer before it was saved; the peer fetches this copy",
 };
 
-/** The latest look-up: `{record, write}` once it has succeeded. */
+/** The latest look-up: `{record, write, withdrawnCount}` once it has succeeded. */
 let lookup = {};
 let ownAuthor;
+let withdrawnCount;
 
 export function initializeLookup() {
   getElement("lookup-form").addEventListener("submit", async (event) => {
     event.preventDefault();
-    const current = (lookup = {});
+    const current = (lookup = { withdrawnCount });
     setChildren("lookup-result", createElement("p", { class: "muted" }, "Searching…"));
     setChildren("record-withdrawal");
-    try {
-      Object.assign(current, await readRecord(getElement("lookup-id").value.trim().toLowerCase()));
-      if (current === lookup) renderRecord(current);
-    } catch (error) {
-      if (current === lookup) setChildren("lookup-result", error.retractions?.map(createRetractionNotice) ?? createErrorNotice(error));
-    }
+    await loadRecord(current, getElement("lookup-id").value.trim().toLowerCase());
     if (current === lookup) getElement("lookup-panel").scrollIntoView({ block: "start" });
   });
+}
+
+async function loadRecord(current, id) {
+  try {
+    Object.assign(current, await readRecord(id));
+    if (current === lookup) renderRecord(current);
+  } catch (error) {
+    const notice = error.code === "withdrawn" ? createNotice("", error.message) : createErrorNotice(error);
+    if (current === lookup) setChildren("lookup-result", error.retractions?.map(createRetractionNotice) ?? notice);
+  }
 }
 
 export function showRecord(id) {
@@ -44,25 +51,36 @@ export function showRecord(id) {
   getElement("lookup-panel").scrollIntoView({ block: "nearest" });
 }
 
-/** Follows a pending write until it is saved. */
+/** Follows a write until it is saved, and its withdrawal. */
 export async function updateLookup(status) {
-  ownAuthor = status.author;
+  [ownAuthor, withdrawnCount] = [status.author, status.withdrawn_write_count];
   const current = lookup;
-  if (current.write?.status !== "pending" || current.isUpdating) return;
+  const mayHaveChanged = current.write?.status === "pending" || current.withdrawnCount !== withdrawnCount;
+  if (!current.write || isWithdrawn(current.write) || !mayHaveChanged || current.isUpdating) return;
   current.isUpdating = true;
   // The next poll repeats a failed request, and marks the page as old if it fails too.
-  current.write = await readWriteResult(current.record.id).catch(() => current.write);
+  const write = await readWriteResult(current.record.id).catch(() => undefined);
   current.isUpdating = false;
-  if (current === lookup) renderRecord(current);
+  if (write === undefined || current !== lookup) return;
+  Object.assign(current, { write, withdrawnCount: status.withdrawn_write_count });
+  if (!isWithdrawn(write)) return renderRecord(current);
+  // The read names the signer and the successor, but may wait for the network.
+  setChildren("lookup-result", createNotice("", WITHDRAWN_MESSAGE));
+  await loadRecord(current, current.record.id);
 }
+
+/** An earlier write is refused only because of its retraction. */
+const isWithdrawn = (write) => write?.status === "refused";
 
 async function readRecord(id) {
   if (!/^[0-9a-f]{64}$/.test(id)) throw new Error("A record ID has 64 hexadecimal digits. Paste a whole ID, or choose a record under “Your recent records”.");
-  const record = await sendRequest(`/v1/records/${id}`, { messages: ERROR_MESSAGES }).catch(async (error) => {
-    const isLost = error.code in ERROR_MESSAGES && (await readWriteResult(id))?.status === "lost";
-    throw isLost ? new Error("This write was lost to disk damage before it was saved. Write it again.") : error;
-  });
-  return { record, write: await readWriteResult(id) };
+  const { record, error } = await sendRequest(`/v1/records/${id}`, { messages: ERROR_MESSAGES }).then((record) => ({ record }), (error) => ({ error }));
+  if (error && !(error.code in ERROR_MESSAGES)) throw error;
+  // This peer knows the fate of its own writes without a quorum.
+  const write = await readWriteResult(id);
+  if (isWithdrawn(write)) throw Object.assign(new Error(WITHDRAWN_MESSAGE), { code: "withdrawn" });
+  if (!error) return { record, write };
+  throw write?.status === "lost" ? new Error("This write was lost to disk damage before it was saved. Write it again.") : error;
 }
 
 /** Only a record that was written through this peer has a write result. */

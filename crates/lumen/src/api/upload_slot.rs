@@ -17,6 +17,8 @@ use crate::platform::TemporaryPath;
 #[derive(Default)]
 pub(super) struct UploadSlot {
     pub(super) upload: Mutex<Option<Upload>>,
+    /// The latest upload whose file a withdrawal has deleted.
+    withdrawn_upload_id: Mutex<Option<u32>>,
     /// Held while a file is received or imported.
     work_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -25,6 +27,9 @@ impl UploadSlot {
     /// A running import keeps the file until it ends, and then still shows its result.
     pub fn delete_file(&self) {
         let mut upload = self.upload.lock();
+        if let Some(upload) = &*upload {
+            *self.withdrawn_upload_id.lock() = Some(upload.id);
+        }
         upload.take_if(|upload| upload.expiry_timer.is_some());
         upload.iter_mut().for_each(|upload| upload.file = None);
     }
@@ -43,17 +48,21 @@ impl UploadSlot {
         MutexGuard::try_map(self.upload.lock(), |upload| {
             upload.as_mut().filter(|upload| upload.id == id)
         })
-        .map_err(|_| create_expiry_error())
+        .map_err(|_| self.create_absence_error(id))
+    }
+
+    pub(super) fn create_absence_error(&self, id: u32) -> ApiError {
+        let cause = match *self.withdrawn_upload_id.lock() == Some(id) {
+            true => "a withdrawal has deleted the upload, which may have had a withdrawn row",
+            false => "the upload was replaced or has expired, or the peer has restarted",
+        };
+        ApiError::NotFound(cause.into())
     }
 
     pub(super) fn start_work(&self) -> Result<tokio::sync::OwnedMutexGuard<()>, ApiError> {
         let lock = self.work_lock.clone();
         lock.try_lock_owned().map_err(|_| ApiError::Overloaded)
     }
-}
-
-pub(super) fn create_expiry_error() -> ApiError {
-    ApiError::NotFound("the upload expired or was replaced: upload the file again".into())
 }
 
 pub(super) struct Upload {

@@ -17,7 +17,7 @@ use super::confirmation::Confirmation;
 use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
 use super::imports::write_log;
-use super::upload_slot::{Upload, UploadState, UploadStatus, create_expiry_error};
+use super::upload_slot::{Upload, UploadState, UploadStatus};
 use super::{ApiState, ErrorResponse, SharedState};
 use crate::import::{ImportOptions, PlanSummary, Question, run_import};
 use crate::import_log::ImportState;
@@ -96,7 +96,7 @@ pub(super) async fn start_import(
     options.file_name.get_or_insert_default();
     let guard = state.uploads.start_work()?;
     let mut upload = state.uploads.lock_upload(id)?;
-    let file = upload.file.clone().ok_or_else(create_expiry_error)?;
+    let file = (upload.file.clone()).ok_or_else(|| state.uploads.create_absence_error(id))?;
     upload.import = UploadState::Running;
     upload.options = Some(options.clone());
     upload.progress = ProgressBar::hidden();

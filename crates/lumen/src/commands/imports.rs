@@ -5,7 +5,7 @@ use indicatif::HumanCount;
 use super::context::{Context, Outcome};
 use super::format::format_fields;
 use crate::import::format_options;
-use crate::import_log::{ImportEntry, ImportList, ImportState};
+use crate::import_log::{ImportEntry, ImportList, ImportProgress, ImportState};
 
 #[derive(clap::Args)]
 pub(super) struct ImportsArguments {
@@ -55,11 +55,25 @@ fn format_import(entry: &ImportEntry) -> String {
 fn describe_state(entry: &ImportEntry) -> String {
     let progress = entry.describe_progress();
     let counts = entry.progress.plan.as_ref().map_or(String::new(), |plan| {
-        let (new_count, duplicate_count) =
-            (HumanCount(plan.new_count), HumanCount(plan.duplicate_count));
+        let ImportProgress {
+            withdrawn_count,
+            refused_count,
+            ..
+        } = entry.progress;
+        let new_count = HumanCount(plan.new_count.saturating_sub(refused_count));
+        let duplicate_count = HumanCount(plan.duplicate_count);
+        let other_counts = [
+            (refused_count, "refused as withdrawn"),
+            (withdrawn_count, "withdrawn"),
+        ];
+        let other_counts = (other_counts.iter().filter(|(count, _)| *count > 0))
+            .map(|(count, label)| format!(", {} {label}", HumanCount(*count)));
+        let other_counts = String::from_iter(other_counts);
         match entry.source.is_withdrawal {
             true => format!("{new_count} records withdrawn, {duplicate_count} before"),
-            false => format!("{new_count} new rows, {duplicate_count} already published"),
+            false => {
+                format!("{new_count} new rows, {duplicate_count} already published{other_counts}")
+            }
         }
     });
     match entry.state {
