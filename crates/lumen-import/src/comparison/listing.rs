@@ -193,6 +193,7 @@ impl Comparison<'_> {
             false => (RecordScope::Local, 0),
         };
         let (mut rows, mut own_ids) = (PublishedRows::default(), IdSet::default());
+        rows.network_records = searches_network.then(Default::default);
         let add_page = |page: Vec<Record>| {
             own_ids.extend(
                 page.iter()

@@ -12,6 +12,7 @@ mod published_rows;
 mod questions;
 mod reused_answers;
 pub mod stamp;
+mod withheld_questions;
 mod withheld_rows;
 
 use std::collections::BTreeMap;
@@ -34,7 +35,9 @@ pub use published_rows::PublishedRows;
 pub use withheld_rows::hash_column_names;
 
 use crate::columns::hash_column_name;
-use crate::datasets::{Dataset, Datasets, IdSet, RowHashes, Settings, WITHDRAWN_ROWS, WithheldRow};
+use crate::datasets::{
+    ColumnSet, Dataset, Datasets, IdSet, RowHashes, Settings, WITHDRAWN_ROWS, WithheldRow,
+};
 use crate::{ChoiceAction, QuestionKind, SOURCE_COLUMN, ValidatedFile};
 
 /// The rows of a file, and what its dataset knows of the author's records.
@@ -51,6 +54,7 @@ pub struct Comparison<'a> {
     sources: foldhash::HashSet<u64>,
     /// The hashes of the names of the published columns, without that of the source.
     columns: foldhash::HashSet<u64>,
+    dataset_columns: ColumnSet,
     /// Empty if rows are compared as a whole.
     key_columns: Vec<u64>,
     /// The row index of each key.
@@ -105,6 +109,15 @@ impl<'a> Comparison<'a> {
                 .chain([settings.get_source_hash()])
                 .dedup()
                 .collect(),
+            dataset_columns: match settings.get_stored_dataset() {
+                Some(dataset) => ColumnSet::from_names(&dataset.columns),
+                None => ColumnSet::from_names(
+                    file.details
+                        .columns
+                        .keys()
+                        .chain(&file.details.member_names),
+                ),
+            },
             columns: names.map(hash_column_name).collect(),
             identities,
             key_columns,
@@ -154,6 +167,7 @@ impl<'a> Comparison<'a> {
         let (settings, has_new_rows) = (self.settings, !plan.new_indexes.is_empty());
         let mut dataset = settings.update_dataset(self.file, !self.keys.is_empty(), now)?;
         dataset.unproven_ids = Some(plan.unproven_ids.iter().copied().sorted().collect());
+        dataset.unlogged_record_sum = plan.unlogged_sum.unwrap_or(dataset.unlogged_record_sum);
         // Only an import with new rows has asked about the withheld ones.
         let stored_dataset = settings.get_stored_dataset().filter(|_| !has_new_rows);
         dataset.layout_hash =

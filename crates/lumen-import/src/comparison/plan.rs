@@ -12,7 +12,7 @@ use super::copy_hint::{SimilarDataset, find_similar_dataset};
 use super::corrections::find_corrections;
 use super::published_rows::{MAX_EXAMPLE_COUNT, PublishedRow, PublishedRows};
 use super::withheld_rows::WithheldReview;
-use crate::datasets::{FOREIGN_RECORDS, IdSet, NO_TAG, Owners};
+use crate::datasets::{FOREIGN_RECORDS, IdSet, NO_TAG, NetworkRecords, Owners};
 
 /// Identical and withdrawn rows shift a timestamp by a microsecond each. This is the slack beyond that.
 const TIMESTAMP_TOLERANCE_US: usize = 1_000_000;
@@ -45,6 +45,8 @@ pub struct ImportPlan {
     pub foreign_rows: Vec<(PublishedRow, Option<u32>)>,
     /// The next value of [`Datasets::list_unproven_ids`](crate::datasets::Datasets::list_unproven_ids).
     pub unproven_ids: IdSet,
+    /// The next value of [`Dataset::unlogged_record_sum`](crate::datasets::Dataset::unlogged_record_sum).
+    pub unlogged_sum: Option<u64>,
     /// The rows that are published with another timestamp than the timestamp column gives.
     pub retimed_count: usize,
     /// The members that are not compared, because they have another source.
@@ -103,6 +105,11 @@ impl Comparison<'_> {
             .filter(needs_owner)
             .map(PublishedRow::get_id))
         .chain(samples.map(|entry| *entry.0))
+        .chain(
+            (published.network_records.iter())
+                .flat_map(|it| &it.compatible_ids)
+                .copied(),
+        )
         .chain(published.copied_records.iter().map(|entry| entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
         let mut plan = ImportPlan {
@@ -129,7 +136,8 @@ impl Comparison<'_> {
         }
         plan.omitted_columns = self.find_omitted_columns(&published.narrow_records, &plan)?;
         let (members, other_rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| it.is_member);
-        self.select_foreign_rows(other_rows, &members, &owners, &mut plan);
+        let recent_ids = self.find_recent_records(&mut published, &owners, &mut plan)?;
+        self.select_foreign_rows(other_rows, &members, &recent_ids, &owners, &mut plan);
         let mut missing_rows = self.classify_rows(members, &owners, pending_ids, &mut plan);
         self.pair_corrections(&published, &mut plan)?;
         plan.missing_count = missing_rows.len();
@@ -155,11 +163,41 @@ impl Comparison<'_> {
         Ok(plan)
     }
 
+    /// The records with the dataset's columns that the record log lacks, if the author has published
+    /// elsewhere since the dataset last saw them. Blocks.
+    fn find_recent_records(
+        &self,
+        published: &mut PublishedRows,
+        owners: &Owners,
+        plan: &mut ImportPlan,
+    ) -> Result<IdSet> {
+        let Some(NetworkRecords {
+            mut all_ids,
+            compatible_ids: mut ids,
+        }) = published.network_records.take()
+        else {
+            return Ok(IdSet::default());
+        };
+        all_ids.extend(&published.withdrawn_ids);
+        let sum = self.datasets.sum_unsigned_records(all_ids)?;
+        ids.retain(|id| !owners.contains_key(id) && !published.withdrawn_ids.contains(id));
+        plan.adopted_ids.iter().for_each(|id| _ = ids.remove(id));
+        let dataset = self.settings.get_stored_dataset();
+        if dataset.is_none_or(|it| it.unlogged_record_sum == sum)
+            || self.settings.is_forgotten(FOREIGN_RECORDS)
+        {
+            ids.clear();
+        }
+        plan.unlogged_sum = ids.is_empty().then_some(sum);
+        Ok(ids)
+    }
+
     /// Selects those of `rows`, which are no members and equal no row, that may be versions of the file's rows.
     fn select_foreign_rows(
         &self,
         rows: Vec<PublishedRow>,
         unequal_members: &[PublishedRow],
+        recent_ids: &IdSet,
         owners: &Owners,
         plan: &mut ImportPlan,
     ) {
@@ -182,12 +220,14 @@ impl Comparison<'_> {
         let member_indexes = foldhash::HashSet::from_iter(unequal_members.iter().map(get_indexes));
         for row in rows {
             let owner = self.get_owner(owners, &row);
-            if !(row.is_unproven || is_unidentified || related_owners.contains(&owner)) {
+            let is_recent = recent_ids.contains(&row.get_id());
+            if !(row.is_unproven || is_recent || is_unidentified || related_owners.contains(&owner))
+            {
                 continue;
             }
             // A row has one record, so any other with its key is that of another file.
             let has_other_record = match get_indexes(&row) {
-                (None, None) => !row.is_unproven,
+                (None, None) => !(row.is_unproven || is_recent && options.replace),
                 (Some(index), _) if !plan.is_new(index as usize) => true,
                 indexes => member_indexes.contains(&indexes),
             };

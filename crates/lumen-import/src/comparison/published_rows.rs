@@ -10,7 +10,7 @@ use super::corrections::hash_cells;
 use super::foreign_records::NarrowRecords;
 use super::{Comparison, RowIdentity};
 use crate::MIN_ROWS_PER_JOB;
-use crate::datasets::{IdSet, RowHashes};
+use crate::datasets::{IdSet, NetworkRecords, RowHashes};
 
 pub const MAX_EXAMPLE_COUNT: usize = 3;
 /// IDs are hashes, so the records with the lowest are a uniform sample.
@@ -45,6 +45,8 @@ pub struct PublishedRows {
     /// The records that equal a row apart from their source, each with that source.
     pub copied_records: Vec<(IdPrefix, u64)>,
     pub narrow_records: NarrowRecords,
+    /// Has a value if the network is searched.
+    pub network_records: Option<NetworkRecords>,
     /// The targets, the timestamps and the successors of the author's retractions.
     pub withdrawn_ids: IdSet,
     pub withdrawn_times: foldhash::HashSet<Timestamp>,
@@ -67,6 +69,8 @@ impl PublishedRows {
     /// `records` are the author's, and were not added before.
     pub fn add_records(&mut self, records: &[Record], comparison: &Comparison) {
         let pairs_by_cells = comparison.settings.options.replace && comparison.keys.is_empty();
+        let needs_compatible_ids =
+            self.network_records.is_some() && comparison.settings.dataset.is_some();
         let parse_record = |record: &Record| {
             let members = Members::from_payload(record.payload())?;
             let identity = RowIdentity::from_members(&members, &comparison.key_columns, &[]);
@@ -88,7 +92,15 @@ impl PublishedRows {
             let has_digest = comparison.digests.contains_key(&identity.digest);
             let needs_cells = pairs_by_cells && row.is_member && !has_digest;
             let cells = needs_cells.then(|| hash_cells(&members));
-            Some((row, cells, comparison.find_absent_columns(&members)))
+            let is_compatible = needs_compatible_ids
+                && !row.is_member
+                && comparison.dataset_columns.contains_row(&members);
+            Some((
+                row,
+                cells,
+                comparison.find_absent_columns(&members),
+                is_compatible,
+            ))
         };
         let parallel_records = records.par_iter().with_min_len(MIN_ROWS_PER_JOB);
         let rows: Vec<_> = parallel_records.map(parse_record).collect();
@@ -98,12 +110,16 @@ impl PublishedRows {
                 (self.successor_ids).extend(retraction.successor.map(|id| id.prefix()));
                 self.withdrawn_times.insert(record.timestamp());
             }
-            let Some((row, mut cells, absent_columns)) = row else {
+            let Some((row, mut cells, absent_columns, is_compatible)) = row else {
                 continue;
             };
             let (id, payload, digest) = (row.get_id(), record.payload(), row.identity.digest);
             if let Some(columns) = absent_columns {
                 self.narrow_records.add_record(columns, &row.identity, id);
+            }
+            if let Some(records) = &mut self.network_records {
+                records.all_ids.insert(id);
+                records.compatible_ids.extend(is_compatible.then_some(id));
             }
             let has_source = comparison.sources.contains(&row.identity.source);
             if !has_source {
@@ -127,7 +143,7 @@ impl PublishedRows {
             let is_in_file = comparison.digests.contains_key(&digest)
                 || row.key_index.or(row.dropped_index).is_some();
             let is_in_dataset = has_source && (row.is_member || row.is_unproven);
-            if is_in_dataset || has_source && is_in_file {
+            if is_in_dataset || has_source && (is_in_file || is_compatible) {
                 self.rows.push(row);
             }
             if is_in_dataset && !is_in_file && self.missing_examples.len() < SAMPLE_RECORD_COUNT {

@@ -40,11 +40,7 @@ impl Comparison<'_> {
             lines.len()
         );
         let options = &settings.options;
-        let given_lines = options
-            .skip_lines
-            .iter()
-            .filter(|it| !settings.reused_lines.contains(it));
-        let skipped_lines = Vec::from_iter(given_lines.chain(&lines).copied());
+        let skipped_lines = settings.extend_skip_list(lines.iter().copied());
         let question = (QuestionKind::PublishedRows.ask(message))
             .with_choice(
                 "Keep them public",

@@ -6,14 +6,14 @@ use itertools::Itertools;
 use lumen_core::IdPrefix;
 
 use super::{Comparison, ImportPlan};
+use crate::SOURCE_COLUMN;
 use crate::columns::hash_column_name;
 use crate::datasets::WithholdingReason::{PastLastLine, Private, Skipped, Summary, Withdrawn};
 use crate::datasets::{
-    IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WITHHELD_ROWS,
-    WithheldRow, add_withdrawn_rows, hash_record_id,
+    IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WithheldRow,
+    add_withdrawn_rows, hash_record_id, sum_record_hashes,
 };
 use crate::stable_hash::{hash_sequence, hash_value};
-use crate::{Question, QuestionKind, SOURCE_COLUMN, format_count};
 
 /// How an entry of the list concerns a file.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,10 +44,10 @@ enum RowState {
 #[derive(Default)]
 pub struct WithheldReview {
     /// The ascending indexes of the new rows that are in the list.
-    new_indexes: [Vec<usize>; 2],
-    missing_counts: [usize; 2],
+    pub new_indexes: [Vec<usize>; 2],
+    pub missing_counts: [usize; 2],
     /// The number of the withdrawn records that the list lacks, and the sum of their hashes.
-    unknown_count: usize,
+    pub unknown_count: usize,
     pub unknown_sum: u64,
     /// The list after the import.
     pub rows: Vec<WithheldRow>,
@@ -324,11 +324,10 @@ impl Comparison<'_> {
         }
         let list = settings.withheld_list.rows.iter();
         let known_hashes = HashSet::from_iter(list.map(|row| row.record_hash));
-        let hashes = withdrawn_ids.iter().copied().map(hash_record_id);
-        for hash in hashes.filter(|hash| !known_hashes.contains(hash)) {
-            review.unknown_count += 1;
-            review.unknown_sum = review.unknown_sum.wrapping_add(hash);
-        }
+        let is_unknown = |id: &&IdPrefix| !known_hashes.contains(&hash_record_id(**id));
+        let unknown_ids = Vec::from_iter(withdrawn_ids.iter().filter(is_unknown));
+        review.unknown_count = unknown_ids.len();
+        review.unknown_sum = sum_record_hashes(unknown_ids);
         review
     }
 
@@ -374,7 +373,7 @@ impl Comparison<'_> {
         Some(row)
     }
 
-    fn is_absence_confirmed(&self, is_withdrawn: bool) -> bool {
+    pub(super) fn is_absence_confirmed(&self, is_withdrawn: bool) -> bool {
         let settings = self.settings;
         settings.is_forgotten(MISSING_ROWS) || is_withdrawn && settings.is_forgotten(WITHDRAWN_ROWS)
     }
@@ -413,108 +412,6 @@ impl Comparison<'_> {
                 ..WithheldRow::for_record(row.get_id(), self.get_list_tag(), hashes)
             }
         }))
-    }
-
-    /// Asks about the new rows that are in the list.
-    pub(super) fn ask_about_listed_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let [withheld_indexes, withdrawn_indexes] = &plan.review.new_indexes;
-        let (cause, withheld_indexes) = match withheld_indexes.is_empty() {
-            true => ("may have withheld", &self.find_passed_rows(plan)),
-            false => ("withheld", withheld_indexes),
-        };
-        let is_open =
-            |indexes: &[usize], name| !indexes.is_empty() && !self.settings.is_forgotten(name);
-        let (message, name) = if is_open(withheld_indexes, WITHHELD_ROWS) {
-            let rows = self.describe_rows(withheld_indexes);
-            let message = format!(
-                "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
-            );
-            (message, WITHHELD_ROWS)
-        } else if is_open(withdrawn_indexes, WITHDRAWN_ROWS) {
-            let rows = self.describe_rows(withdrawn_indexes);
-            let message = format!("you have withdrawn {rows} that this import would publish again");
-            (message, WITHDRAWN_ROWS)
-        } else {
-            return None;
-        };
-        Some(self.create_withheld_question(message, "Publish them", name))
-    }
-
-    /// Asks if there are new rows while a withheld or withdrawn one is not located.
-    pub(super) fn ask_about_unlocated_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (review, settings) = (&plan.review, self.settings);
-        let rows = self.describe_rows(&plan.new_indexes);
-        let describe_absence = |count, cause| {
-            let missing_rows = format_count(count, "row");
-            format!(
-                "the file no longer has {missing_rows} that {cause}. After an edit or a change of the columns, such a row may be among the new ones: {rows}"
-            )
-        };
-        // Different files pass through stdin, so an answer does not cover one with another peer's rows.
-        let is_answered = self.datasets.get_answered_sum(settings.get_dataset_tag())
-            == review.unknown_sum
-            && (settings.dataset.is_some() || plan.unlogged_rows.is_empty());
-        let [withheld_count, withdrawn_count] = review.missing_counts;
-        let (message, name) = if plan.new_indexes.is_empty() {
-            return None;
-        } else if review.unknown_count > 0 && !is_answered && !settings.is_forgotten(WITHDRAWN_ROWS)
-        {
-            let records = format_count(review.unknown_count, "record");
-            let message = format!(
-                "your key has withdrawn {records} that this peer does not remember, so this import may publish such a row again among {rows}"
-            );
-            (message, WITHDRAWN_ROWS)
-        } else if withdrawn_count > 0 && !self.is_absence_confirmed(true) {
-            (
-                describe_absence(withdrawn_count, "you have withdrawn"),
-                MISSING_ROWS,
-            )
-        } else if withheld_count > 0 && !self.is_absence_confirmed(false) {
-            (
-                describe_absence(withheld_count, "an earlier import omitted"),
-                MISSING_ROWS,
-            )
-        } else {
-            return None;
-        };
-        let label = "Publish the new rows, once each such row is omitted or deleted";
-        Some(self.create_withheld_question(message, label, name))
-    }
-
-    /// `name` is the value of `--forget` that publishes the rows.
-    fn create_withheld_question(&self, message: String, label: &str, name: &str) -> Question {
-        // A line number must name one row.
-        let has_lines =
-            self.file.summary.format.has_lines() && !self.file.locations.has_several_tables;
-        let question = match has_lines {
-            true => (QuestionKind::PrivateData.ask(message)).with_input(
-                "Omit such rows",
-                "skip_lines",
-                "LINE,...",
-            ),
-            false => QuestionKind::PrivateData
-                .ask(message + ". To omit such a row, delete it from the file"),
-        };
-        question.with_choice(label, "forget", self.settings.extend_forget_list(name))
-    }
-
-    /// The new rows that an import with unknown options has seemingly read without publishing them:
-    /// those above its last row, or all if it omitted lines or the file is older than its records.
-    fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
-        let (file, options) = (self.file, &self.settings.options);
-        let Some(&(last_index, _)) = plan.unlogged_rows.iter().max() else {
-            return Vec::new();
-        };
-        let omits_lines = !options.skip_lines.is_empty() || options.last_line.is_some();
-        let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
-        let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
-        let mut indexes = plan.new_indexes.clone();
-        // Another file can have a few equal rows.
-        let is_version =
-            indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
-        let is_passed = |index| is_version && (is_unchanged || index < last_index);
-        indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
-        indexes
     }
 }
 

@@ -4,6 +4,7 @@ mod migration;
 mod named_lines;
 mod record_log;
 mod settings;
+mod unlogged_records;
 mod withheld_list;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use settings::{
     FOREIGN_RECORDS, MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns,
 };
+pub use unlogged_records::{ColumnSet, NetworkRecords, sum_record_hashes};
 pub use withheld_list::{
     RowHashes, STREAMS_TAG, WithheldList, WithheldRow, WithholdingReason, add_withdrawn_rows,
     hash_record_id, record_withdrawal,
@@ -50,7 +52,7 @@ pub struct Dataset {
     imported_at_us: i64,
     options: serde_json::Map<String, serde_json::Value>,
     /// The names that may be published.
-    columns: BTreeSet<String>,
+    pub columns: BTreeSet<String>,
     dropped_columns: BTreeSet<String>,
     /// The columns that some of several tables hide, each with the tables that publish it.
     table_columns: BTreeMap<String, BTreeSet<String>>,
@@ -64,6 +66,9 @@ pub struct Dataset {
     pub skipped_row_count: usize,
     /// See [`Datasets::list_unproven_ids`].
     pub unproven_ids: Option<Vec<IdPrefix>>,
+    /// The result of [`Datasets::sum_unsigned_records`] when it started, or when the user last answered for
+    /// those records. Unless they equal a row, they are taken for the rows of other files.
+    pub unlogged_record_sum: u64,
     /// Identifies the columns by which the withheld rows were last located.
     pub layout_hash: Option<u64>,
     /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.

@@ -387,6 +387,15 @@ impl Settings {
         [&self.options.forget[..], &[name.into()]].concat()
     }
 
+    /// The given values of `--skip-lines`, and `lines`.
+    pub fn extend_skip_list(&self, lines: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        let given_lines = self.options.skip_lines.iter().copied();
+        (given_lines
+            .filter(|line| !self.reused_lines.contains(line))
+            .chain(lines))
+        .collect()
+    }
+
     /// A reused option cannot be omitted, so this offers to forget it instead.
     pub fn adapt_question(&self, mut question: Question) -> Question {
         for choice in &mut question.choices {
@@ -438,6 +447,10 @@ impl Settings {
     /// not name. One may be a dropped column under another name.
     pub fn ask_about_columns(&self, details: &RowDetails) -> Option<Question> {
         let (dataset, options) = (self.get_stored_dataset()?, &self.options);
+        // Every row of its imports was private.
+        if dataset.columns.is_empty() {
+            return None;
+        }
         let known_names = dataset
             .columns
             .iter()
@@ -498,8 +511,8 @@ impl Settings {
         }
         let mut added_columns = DropList::from_values(&self.options.add_columns);
         let names = (file.details.columns.keys()).chain(&file.details.member_names);
-        let is_accepted =
-            |name: &&String| !self.is_dataset_stored || added_columns.match_column(name);
+        let has_no_columns = dataset.columns.is_empty();
+        let is_accepted = |name: &&String| has_no_columns || added_columns.match_column(name);
         dataset.columns.extend(names.filter(is_accepted).cloned());
         let dropped_columns = &mut dataset.dropped_columns;
         dropped_columns.retain(|name| self.options.withheld_columns.contains(name));

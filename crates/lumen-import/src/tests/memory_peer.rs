@@ -63,6 +63,7 @@ impl MemoryPeer {
             Settings::validate_file(&datasets, &path, options, TIMESTAMP_LIMIT, &progress)?;
         let comparison = Comparison::new(&file, &settings, &datasets)?;
         let mut published_rows = PublishedRows::default();
+        published_rows.network_records = Some(Default::default());
         published_rows.add_records(&self.records, &comparison);
         let plan = comparison.pair_rows(published_rows, &Default::default())?;
         comparison.check_plan(&plan)?;

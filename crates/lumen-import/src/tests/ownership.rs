@@ -166,6 +166,9 @@ fn replacement_withdraws_a_file_whose_rows_are_all_private() -> Result<()> {
         "--dataset a",
     );
     peer.assert_counts("a.csv --private-rows drop --replace", &marked, [0, 3]);
+    let table = "plant,sensitive\nOrchid,yes\n";
+    peer.assert_counts("c.csv --private-rows drop --replace", table, [0, 0]);
+    peer.assert_counts("c.csv", format!("{table}Poa,\n"), [1, 0]);
     Ok(())
 }
 
@@ -281,4 +284,70 @@ fn second_computer_asks_about_the_columns_that_the_published_rows_lack() -> Resu
         [0, 0],
     );
     Ok(())
+}
+
+#[test]
+fn record_from_after_the_backup_of_a_restored_directory_causes_a_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("a.csv", BIRDS, [3, 0]);
+    let paths = ["datasets-v2.json", "dataset-records-v2"].map(|it| peer.directory.path().join(it));
+    let backup = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    peer.assert_counts("a.csv", format!("{BIRDS}4,Eagle,1,\n"), [1, 0]);
+    std::iter::zip(paths, backup).try_for_each(|(path, content)| std::fs::write(path, content))?;
+    peer.assert_counts("a.csv", BIRDS, [0, 0]);
+    for (row, expected) in [
+        ("4,Eagle,1,yes\n", "the private line 5"),
+        ("4,Eagle,2,\n", "has the key of line 5"),
+        ("", "is not in the file"),
+    ] {
+        peer.assert_question(
+            "a.csv --replace --private-rows drop",
+            format!("{BIRDS}{row}"),
+            expected,
+        );
+    }
+    for command in [
+        "a.csv --replace --forget foreign-records",
+        "a.csv --replace",
+    ] {
+        peer.assert_counts(command, BIRDS, [0, 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn file_with_the_same_columns_and_keys_causes_no_question_on_a_second_computer() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("2023.csv", BIRDS, [3, 0]);
+    let table = "occurrenceID,species,count,sensitive\n1,Teal,7,\n2,Ruff,2,\n";
+    peer.assert_counts("2024.csv", table, [2, 0]);
+    peer.restore_key()?;
+    peer.assert_counts("2024.csv", table, [0, 0]);
+    peer.assert_counts(
+        "2024.csv --replace",
+        table.replace("Teal", "Wigeon"),
+        [1, 1],
+    );
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the second list is skipped")]
+fn known_issue_separate_list_with_all_earlier_rows_counts_as_an_extension() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("today.csv", "species,count\nHeron,1\n", [1, 0]);
+    let (table, options) = ("species,count\nHeron,1\nCoot,2\n", ImportOptions::default());
+    let result = peer.import_file("today.csv", table, &options, || true);
+    assert!(
+        result.is_err() || peer.records.len() == 3,
+        "the second list is skipped"
+    );
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_copy_with_a_new_name_and_other_values_is_published_again() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("a.csv", "species,site\nHeron,Pond\nCoot,Lake\n", [2, 0]);
+    peer.assert_question("b.csv", "species,site\nArdea,Pond\nFulica,Lake\n", "copy");
 }

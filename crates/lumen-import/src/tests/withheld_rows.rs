@@ -177,3 +177,41 @@ fn another_last_line_publishes_further_rows_of_an_unchanged_file() -> Result<()>
     peer.assert_counts("a.jsonl --forget last-line", rows, [1, 0]);
     Ok(())
 }
+
+#[test]
+fn question_offers_the_lines_of_the_rows_only_where_lines_can_be_skipped() -> Result<()> {
+    let (_, mut peer) = create_peers()?.pop().unwrap();
+    peer.assert_question(
+        "a.csv --skip-lines 2",
+        TABLE,
+        "Omit these rows: pass --skip-lines 2,5",
+    );
+    let document = r#"[{"species":"Orchid","date":"2024-05-04","count":"2"}]"#;
+    peer.assert_question(
+        "a.json",
+        document,
+        "delete them from the file\n  Publish them",
+    );
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_second_computer_publishes_the_withheld_last_rows_of_an_edited_file() {
+    let (_, mut peer) = create_peers().unwrap().swap_remove(0);
+    peer.restore_key().unwrap();
+    peer.assert_question("a.csv --skip-equal-rows", TABLE, "withheld");
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_deleted_row_that_returns_with_an_edit_is_published() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("a.csv", TABLE, [4, 0]);
+    peer.assert_counts(
+        "a.csv --replace",
+        TABLE.replace("Orchid,2024-05-04,2,\n", ""),
+        [0, 1],
+    );
+    peer.assert_question("a.csv", TABLE.replace(",2,", ",4,"), "withdrawn");
+}

@@ -1,6 +1,7 @@
 //! Finds the records that a withdrawal names. Each is a target, is proven to be withdrawn or never to have
 //! been stored, or is reported as one that may stay public.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -17,7 +18,9 @@ use crate::comparison::{
     AuthorRecords, RecordScope, RowIdentity, list_key_columns, may_lack_own_records,
     needs_network_search, select_writes,
 };
-use crate::datasets::{Datasets, IdSet, NO_TAG, Owners, RowHashes, STREAMS_TAG, WithheldRow};
+use crate::datasets::{
+    ColumnSet, Datasets, IdSet, NO_TAG, Owners, RowHashes, STREAMS_TAG, WithheldRow,
+};
 use crate::{MIN_ROWS_PER_JOB, Question, QuestionKind, format_count};
 
 const MAX_NAMED_ID_COUNT: usize = 3;
@@ -259,8 +262,54 @@ impl TargetSearch<'_> {
         if damaged_entry_count > 0 {
             omissions.extend(self.describe_unlogged_records().await?);
         }
+        omissions.extend(self.describe_recent_records().await?);
         self.report.omissions = omissions;
         Ok(())
+    }
+
+    /// A restore of the data directory reverts the record log, and another computer has its own.
+    async fn describe_recent_records(&self) -> Result<Option<String>> {
+        let (datasets, name) = (self.datasets, self.request.dataset.as_deref());
+        let searches_network = needs_network_search(&datasets.data_directory)?;
+        let Some(dataset) = name
+            .and_then(|name| datasets.find_dataset(name))
+            .filter(|_| searches_network)
+        else {
+            return Ok(None);
+        };
+        let columns = ColumnSet::from_names(&dataset.columns);
+        let (mut ids, mut withdrawn_ids) = (BTreeMap::new(), IdSet::default());
+        let mut all_ids = IdSet::default();
+        let add_page = |page: Vec<Record>| {
+            for record in page {
+                withdrawn_ids.extend(record.retraction().map(|it| it.target.prefix()));
+                let members = Members::from_payload(record.payload());
+                all_ids.extend(members.as_ref().map(|_| record.id().prefix()));
+                if members.is_some_and(|it| columns.contains_row(&it)) {
+                    ids.insert(record.id().prefix(), record.id());
+                }
+            }
+        };
+        // The records that are known must not wait for the network.
+        if let Err(error) = self
+            .records
+            .visit_pages(RecordScope::Network, add_page)
+            .await
+        {
+            return Ok(Some(format!(
+                "Possibly public: records that this peer does not know, because the search for them failed: {error}. Repeat the withdrawal."
+            )));
+        }
+        let owners = block_in_place(|| datasets.find_owners(&ids.keys().copied().collect()))?;
+        ids.retain(|id, _| !owners.contains_key(id) && !withdrawn_ids.contains(id));
+        all_ids.extend(withdrawn_ids);
+        let sum = block_in_place(|| datasets.sum_unsigned_records(all_ids))?;
+        let is_known = ids.is_empty() || sum == dataset.unlogged_record_sum;
+        let records = format_count(ids.len(), "record");
+        let examples = ids.values().take(MAX_NAMED_ID_COUNT).join(", ");
+        Ok((!is_known).then(|| format!(
+            "Possibly public: {records} with the dataset's columns, such as {examples}, from another computer or from before a restore of the data directory. Withdraw those that belong to it by their IDs."
+        )))
     }
 
     /// A damaged entry of the record log can only have named a record that has no intact one.

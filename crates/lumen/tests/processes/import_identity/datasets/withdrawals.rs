@@ -303,3 +303,31 @@ async fn import_asks_once_about_a_withdrawal_that_the_peer_does_not_remember() -
     importer.assert_new_count("a.csv", &format!("{edited}Wren,2024-05-05,5,\n"), 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn dataset_is_not_reported_as_withdrawn_while_another_computer_may_have_extended_it()
+-> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    let extended = format!("{TABLE}Wren,2024-05-05,5,\n");
+    for (peer_index, table, expected) in [(4, TABLE, 0), (0, &extended, 1)] {
+        importer.peer_index = peer_index;
+        importer.assert_new_count("a.csv --skip-equal-rows", table, expected);
+    }
+    let id = importer.find_id("Wren");
+    importer.peer_index = 4;
+    importer.assert_question(
+        "a.csv --replace",
+        TABLE,
+        &[&format!("{id} is not in the file")],
+    );
+    assert_failure(
+        &mut importer.build_command(4, "withdraw --dataset a"),
+        1,
+        &id,
+    );
+    importer.assert_species(&["Wren"]);
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! The questions that the review of the withheld rows causes.
+
+use super::{Comparison, ImportPlan};
+use crate::datasets::{MISSING_ROWS, WITHDRAWN_ROWS, WITHHELD_ROWS};
+use crate::{Question, QuestionKind, format_count};
+
+/// A longer list is no usable command line.
+const MAX_OFFERED_LINE_COUNT: usize = 200;
+
+impl Comparison<'_> {
+    /// Asks about the new rows that are in the list.
+    pub(super) fn ask_about_listed_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let [withheld_indexes, withdrawn_indexes] = &plan.review.new_indexes;
+        let (cause, withheld_indexes) = match withheld_indexes.is_empty() {
+            true => ("may have withheld", &self.find_passed_rows(plan)),
+            false => ("withheld", withheld_indexes),
+        };
+        let is_open =
+            |indexes: &[usize], name| !indexes.is_empty() && !self.settings.is_forgotten(name);
+        let (message, name, indexes) = if is_open(withheld_indexes, WITHHELD_ROWS) {
+            let rows = self.describe_rows(withheld_indexes);
+            let message = format!(
+                "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
+            );
+            (message, WITHHELD_ROWS, withheld_indexes)
+        } else if is_open(withdrawn_indexes, WITHDRAWN_ROWS) {
+            let rows = self.describe_rows(withdrawn_indexes);
+            let message = format!("you have withdrawn {rows} that this import would publish again");
+            (message, WITHDRAWN_ROWS, withdrawn_indexes)
+        } else {
+            return None;
+        };
+        Some(self.create_withheld_question(message, indexes, "Publish them", name))
+    }
+
+    /// Asks if there are new rows while a withheld or withdrawn one is not located.
+    pub(super) fn ask_about_unlocated_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let (review, settings) = (&plan.review, self.settings);
+        let rows = self.describe_rows(&plan.new_indexes);
+        let describe_absence = |count, cause| {
+            let missing_rows = format_count(count, "row");
+            format!(
+                "the file no longer has {missing_rows} that {cause}. After an edit or a change of the columns, such a row may be among the new ones: {rows}"
+            )
+        };
+        // Different files pass through stdin, so an answer does not cover one with another peer's rows.
+        let is_answered = self.datasets.get_answered_sum(settings.get_dataset_tag())
+            == review.unknown_sum
+            && (settings.dataset.is_some() || plan.unlogged_rows.is_empty());
+        let [withheld_count, withdrawn_count] = review.missing_counts;
+        let (message, name) = if plan.new_indexes.is_empty() {
+            return None;
+        } else if review.unknown_count > 0 && !is_answered && !settings.is_forgotten(WITHDRAWN_ROWS)
+        {
+            let records = format_count(review.unknown_count, "record");
+            let message = format!(
+                "your key has withdrawn {records} that this peer does not remember, so this import may publish such a row again among {rows}"
+            );
+            (message, WITHDRAWN_ROWS)
+        } else if withdrawn_count > 0 && !self.is_absence_confirmed(true) {
+            (
+                describe_absence(withdrawn_count, "you have withdrawn"),
+                MISSING_ROWS,
+            )
+        } else if withheld_count > 0 && !self.is_absence_confirmed(false) {
+            (
+                describe_absence(withheld_count, "an earlier import omitted"),
+                MISSING_ROWS,
+            )
+        } else {
+            return None;
+        };
+        let label = "Publish the new rows, once each such row is omitted or deleted";
+        Some(self.create_withheld_question(message, &[], label, name))
+    }
+
+    /// `indexes` are those of the rows, if they are known. `name` is the value of `--forget` that publishes them.
+    fn create_withheld_question(
+        &self,
+        message: String,
+        indexes: &[usize],
+        label: &str,
+        name: &str,
+    ) -> Question {
+        let (file, mut question) = (self.file, QuestionKind::PrivateData.ask(message));
+        if !file.summary.format.has_lines() || file.locations.has_several_tables {
+            question.message += "\nTo omit such rows, delete them from the file";
+        } else if (1..=MAX_OFFERED_LINE_COUNT).contains(&indexes.len()) {
+            let lines = indexes
+                .iter()
+                .map(|&index| file.locations.line_numbers[index]);
+            question = question.with_choice(
+                "Omit these rows",
+                "skip_lines",
+                self.settings.extend_skip_list(lines),
+            );
+        } else {
+            question = question.with_input("Omit such rows", "skip_lines", "LINE,...");
+        }
+        question.with_choice(label, "forget", self.settings.extend_forget_list(name))
+    }
+
+    /// The new rows that an import with unknown options has seemingly read without publishing them:
+    /// those above its last row, or all if it omitted lines or the file is older than its records.
+    fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
+        let (file, options) = (self.file, &self.settings.options);
+        let Some(&(last_index, _)) = plan.unlogged_rows.iter().max() else {
+            return Vec::new();
+        };
+        let omits_lines = !options.skip_lines.is_empty() || options.last_line.is_some();
+        let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
+        let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
+        let mut indexes = plan.new_indexes.clone();
+        // Another file can have a few equal rows.
+        let is_version =
+            indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
+        let is_passed = |index| is_version && (is_unchanged || index < last_index);
+        indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
+        indexes
+    }
+}
