@@ -1,6 +1,6 @@
 # Import by dataset and key
 
-This replaces the similarity rules of [import-duplicates](import-duplicates.md), and simplifies the [cache](import-cache.md).
+[import-ownership](import-ownership.md) has replaced the rules for adoption and for withheld rows. This replaces the similarity rules of [import-duplicates](import-duplicates.md), and simplifies the [cache](import-cache.md).
 
 ## Problem
 

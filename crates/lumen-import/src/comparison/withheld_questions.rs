@@ -84,7 +84,7 @@ impl Comparison<'_> {
     ) -> Question {
         let (file, mut question) = (self.file, QuestionKind::PrivateData.ask(message));
         if !file.summary.format.has_lines() || file.locations.has_several_tables {
-            question.message += "\nTo omit such rows, delete them from the file";
+            question.message += "\nTo omit such a row, delete it from the file";
         } else if (1..=MAX_OFFERED_LINE_COUNT).contains(&indexes.len()) {
             let lines = indexes
                 .iter()

@@ -190,7 +190,7 @@ fn question_offers_the_lines_of_the_rows_only_where_lines_can_be_skipped() -> Re
     peer.assert_question(
         "a.json",
         document,
-        "delete them from the file\n  Publish them",
+        "delete it from the file\n  Publish them",
     );
     Ok(())
 }
