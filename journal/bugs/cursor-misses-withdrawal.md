@@ -5,7 +5,8 @@
 **Cause.** Both implementations reported a retraction only if the saved cursor had its target.
 
 **Fix.** Before an output appears, or the Python client returns a page, the IDs are appended to `FILE.unsaved` and synced. Later runs write those records again, and report their retractions. The file goes once the cursor has all its IDs.
-It costs 16 bytes per new record until then, and two more syncs per export, or per page of `list_records`.
+It costs 16 bytes per new record until then, and two more syncs per export, or per page of `list_records`. An export also reads the IDs of its output once more.
+For a first run with 100,000 records, the cursor added 0.16 to 0.31 s to a development build's export, against 0.06 to 0.15 s in the release build of 0.3.0, in 3 runs each on an overloaded machine.
 
 **Rejected:**
 
