@@ -11,4 +11,4 @@ A column that is named as a latitude or longitude stays if `--drop-columns` only
 
 **Tests.** `cell_that_repeats_a_withheld_position_is_private`.
 
-**Cost.** A second pass over those rows only. Rows that were published with such a copy count as changed, and `--replace` withdraws them.
+**Cost.** A second pass over those rows only: a dry run of 100,000 rows that all have a private latitude took 631 ms of CPU time instead of 515, and one of a GBIF download 178 instead of 186 (medians of 9 alternating runs, development builds, busy machine). Rows that were published with such a copy count as changed, and `--replace` withdraws them.

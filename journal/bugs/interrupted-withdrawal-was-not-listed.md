@@ -11,4 +11,4 @@ The peer does not resume it: a user who pressed Ctrl-C may have noticed a mistak
 
 **Tests.** `test_interrupted_withdrawal_is_a_problem_until_it_is_continued` in the browser.
 
-**Cost.** Three small durable writes for each withdrawal. `GET /v1/imports` has entries that are no imports.
+**Cost.** Three small durable writes for each withdrawal. The command took 29 to 42 ms of CPU time for one record and 2.8 to 3.0 s for 100,000, against 29 to 33 ms and 2.6 to 2.8 s for the release build of 69876ded (3 alternating runs, 4 real peers, busy machine). `GET /v1/imports` has entries that are no imports.
