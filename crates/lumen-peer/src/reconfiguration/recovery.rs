@@ -341,6 +341,14 @@ impl Reconfiguration {
     }
 }
 
+/// Whether `peer` can run a recovery or vote in it. One whose slice exceeds its quota is not full, because
+/// it keeps its headroom, but it cannot store the collected records, nor shorten its slice without a quorum.
+pub(super) fn can_store_slice(peer: &PeerRecord) -> bool {
+    let exceeds_quota =
+        peer.allowance_bytes.is_some() && peer.slice.range().length() > peer.max_slice_length;
+    !is_unfit(peer) && !exceeds_quota
+}
+
 /// The first of `holders`, which is this peer, and the others that hold all of `range` and have replied.
 fn list_candidates(
     holders: &[Arc<PeerRecord>],
@@ -348,7 +356,7 @@ fn list_candidates(
     range: AddressRange,
 ) -> Vec<Candidate> {
     let create_candidate = |(index, holder): (usize, &Arc<PeerRecord>)| {
-        let is_holder = holder.slice.range().contains_range(range) && !is_unfit(holder);
+        let is_holder = holder.slice.range().contains_range(range) && can_store_slice(holder);
         (probe.has_reply(holder.peer_id()) && (index == 0 || is_holder)).then(|| Candidate {
             peer_id: holder.peer_id(),
             machine_id: holder.machine_id.clone(),

@@ -14,10 +14,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Reconfiguration;
 use super::planning::{create_suffix, is_unfit};
-use super::recovery::{MAX_RECOVERY_COUNT, RecoveryScope};
+use super::recovery::{MAX_RECOVERY_COUNT, RecoveryScope, can_store_slice};
 use super::recovery_results::{RecoveryError, RecoveryStepResponse};
 use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
+use crate::placement::measure_length_through;
 use crate::timeouts::REQUEST_TIMEOUT;
 use crate::voting::protocol::{RecoveryStep, VotingRequest};
 
@@ -37,7 +38,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
 impl Reconfiguration {
-    /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.
+    /// Has the nearest peer with room for each part of `range` run the step that `create_step` returns for it.
     pub async fn request_recovery(
         self: &Arc<Self>,
         range: AddressRange,
@@ -64,9 +65,14 @@ impl Reconfiguration {
             .map(|part| {
                 let runner = peers.iter().min_by_key(|peer| {
                     let distance = part.start().wrapping_sub(peer.position());
+                    let is_holder = peer.slice.range().contains_range(part);
+                    // The runner's slice must grow through the part.
+                    let can_grow =
+                        measure_length_through(peer.position(), part) <= peer.max_slice_length;
                     (
                         is_unfit(peer),
-                        !peer.slice.range().contains_range(part),
+                        !(can_store_slice(peer) && (is_holder || can_grow)),
+                        !is_holder,
                         distance,
                     )
                 });
@@ -287,7 +293,7 @@ impl Reconfiguration {
             .voting
             .list_holders(&[range], Freshness::Fresh))
         .await?;
-        holders.retain(|it| it.slice.range().contains_range(range) && !is_unfit(it));
+        holders.retain(|it| it.slice.range().contains_range(range) && can_store_slice(it));
         if holders.len() < COPY_COUNT
             || !self.slice.get_slice().range().contains_range(range)
             || self.unfinished_recoveries.lock().contains_key(&range)

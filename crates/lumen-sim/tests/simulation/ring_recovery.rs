@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::ranges::RangeSet;
-use lumen_core::{Address, RING_LENGTH, VerifiedRecord};
+use lumen_core::{Address, AddressRange, RING_LENGTH, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryReport};
 use lumen_sim::{
@@ -557,6 +557,62 @@ fn recovery_reports_a_range_that_loses_its_quorum_meanwhile() {
             failures.any(|it| it.range.contains(addresses[1])),
             "{report:?}"
         );
+    });
+}
+
+/// The volunteers were off while the archive grew, and cannot shorten their slices without a quorum.
+#[test]
+fn recovery_does_without_holders_whose_slices_exceed_their_quotas() {
+    run_simulation(1, async |simulation| {
+        let servers = simulation.add_peers(9).await;
+        sleep(Duration::from_secs(60)).await;
+        let volunteers =
+            (simulation.add_configured_peers(3, |it| it.store.quota_bytes = 1_000_000)).await;
+        sleep(Duration::from_secs(10)).await;
+        volunteers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(2000, 2000);
+        append_records(&servers, &records);
+        servers[4..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        for volunteer in &volunteers {
+            volunteer.start().await;
+        }
+        sleep(Duration::from_secs(30)).await;
+
+        let report = servers[0].force_recovery().await;
+
+        assert_eq!(report.completed_ranges, [AddressRange::FULL]);
+        let listing = list_all_pages(&servers[1], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
+    });
+}
+
+/// No survivor holds the address, and the nearest one has no room for it.
+#[test]
+fn recovery_passes_over_the_nearest_peer_if_its_quota_is_too_small() {
+    run_simulation(1, async |simulation| {
+        let (mut peers, mut records) = start_ring(&simulation, 24).await;
+        let author = peers.pop().unwrap();
+        for _ in 0..8 {
+            let batch = simulation.create_records(500, 8000);
+            author.save_records(&batch).await;
+            records.extend(batch);
+        }
+        let small_peers =
+            (simulation.add_configured_peers(6, |it| it.store.quota_bytes = 1_000_000)).await;
+        sleep(Duration::from_secs(120)).await;
+        let author_slice = author.peer().get_status().slice;
+        let addresses =
+            (small_peers.iter()).map(|it| it.peer_id().position().wrapping_add(1 << 28));
+        let address = addresses.into_iter().find(|it| !author_slice.contains(*it));
+        kill_holders(&mut peers, &[address.unwrap()]);
+        sleep(Duration::from_secs(60)).await;
+
+        peers[0].force_recovery().await;
+
+        let listing = list_all_pages(&peers[1], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
     });
 }
 
