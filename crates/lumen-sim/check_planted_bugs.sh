@@ -54,6 +54,10 @@ plant_bug no-restart-discount 'test old_disk_images_do_not_count_toward_a_majori
 plant_bug no-change-of-voters 'half-outage Availability' \
     lumen-peer/src/reconfiguration/proposer.rs 'plan.changes.is_empty()' \
     'plan.changes.iter().all(|change| !change.history.is_founding())'
+plant_bug complete-before-spread 'test holder_that_returns_after_a_recovery' \
+    lumen-peer/src/voting/mod.rs 'state.ledger().unspread_ranges().to_vec()' 'Vec::new()'
+plant_bug audit-without-quorum 'test author_that_returns_after_a_recovery' \
+    lumen-peer/src/repair/delivery.rs 'it.is_recovery()' false
 
 # When a range is withdrawn, when a replica is deleted, and when `leave` succeeds.
 plant_bug withdrawal-without-holders 'range-shrink Availability|Convergence|Coverage' \
@@ -115,7 +119,7 @@ find_evidence() {
     local fault pattern command seed seeds=0..100
     read -r fault pattern <<< "${detectors[$1]}"
     if [[ $fault == test ]]; then
-        command=(cargo test "${packages[@]}" --lib --test simulation "$pattern")
+        command=(cargo test "${packages[@]}" --lib --test simulation --test voters "$pattern")
         ! PLANTED_BUG=$1 "${command[@]}" &> output.txt && "${command[@]}" &> output.txt && echo "test $pattern"
     else
         command=(target/release/lumen-sim run --fault "$fault" --alone)
