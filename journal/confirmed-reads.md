@@ -34,7 +34,9 @@ A forwarder doubles a round trip, and 40% of these reads were in the own slice. 
 
 In simulation, `request_cost --peers 200`, a hit went from 86 to 168 ms at the median, and from 249 to 332 ms at p99. All peers sent 11.4 kB per hit instead of 9.1, and 13.7 kB per miss instead of 13.4. About 5.8 kB of each is idle traffic.
 
-## A wrong guess
+## Wrong guesses
+
+A `withdrawn` without a quorum was at first the same result as one with it. The checker then flagged 1 of 75 seeds, for a second retraction beyond a partition. The peer now tells the two apart, so that the checker stays exact. The API answers 410 for both.
 
 A read that had overtaken a dead holder took 441 ms instead of the expected 360. It reported that holder at once, which dropped the cached look-up, so the confirmation first had to find the voters again. The report now follows the read.
 

@@ -78,6 +78,9 @@ pub enum ReadError {
     /// The record's author has signed these retractions. They are in ID order.
     #[error("the record was withdrawn")]
     Withdrawn(Vec<Record>),
+    /// Like `Withdrawn`, but no quorum has confirmed that these are all saved retractions.
+    #[error("the record was withdrawn")]
+    UnconfirmedWithdrawal(Vec<Record>),
     /// The record may exist.
     #[error("no reachable holder has the record, and no quorum of voters confirms its absence")]
     Unavailable,

@@ -70,10 +70,12 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
         let matched = retractions.iter().find(|it| !it.is_unmatched_retraction());
         let subject = matched.ok_or(ReadError::NotFound)?.subject();
         let retraction_search = RetractionSearch::new(reads, subject, retractions);
-        if search.has_unmatched_retractions.into_inner() {
-            Box::pin(retraction_search.ask_quorum(None)).await;
-        }
-        return Err(ReadError::Withdrawn(retraction_search.into_retractions()));
+        let is_confirmed = !search.has_unmatched_retractions.into_inner()
+            || Box::pin(retraction_search.ask_quorum(None)).await;
+        return Err(create_withdrawal_error(
+            retraction_search.into_retractions(),
+            is_confirmed,
+        ));
     };
     // A retraction cannot be withdrawn.
     let mut is_confirmed = true;
@@ -83,13 +85,20 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
         let retractions = retraction_search.into_retractions();
         if !retractions.is_empty() {
             erase_own_copy(reads, id, &retractions).await;
-            return Err(ReadError::Withdrawn(retractions));
+            return Err(create_withdrawal_error(retractions, is_confirmed));
         }
     }
     Ok(FoundRecord {
         record,
         is_confirmed,
     })
+}
+
+fn create_withdrawal_error(retractions: Vec<Record>, is_confirmed: bool) -> ReadError {
+    match is_confirmed {
+        true => ReadError::Withdrawn(retractions),
+        false => ReadError::UnconfirmedWithdrawal(retractions),
+    }
 }
 
 /// Otherwise this peer could return its copy again, once it reaches no quorum.

@@ -82,14 +82,17 @@ async fn recover_write(
                 _ => Ok(result),
             }
         }
-        Err(ReadError::Withdrawn(retractions))
+        Err(ReadError::Withdrawn(retractions) | ReadError::UnconfirmedWithdrawal(retractions))
             if is_lost || retractions.iter().any(|it| it.author() == author) =>
         {
             Ok(PeerWriteResult::new(id, WITHDRAWN_STATUS))
         }
         Err(ReadError::NotFound) if is_lost => Ok(PeerWriteResult::new(id, PeerWriteStatus::Lost)),
         Err(ReadError::Unavailable | ReadError::Overloaded) => Err(WriteError::StatusUnavailable),
-        Ok(_) | Err(ReadError::NotFound | ReadError::Withdrawn(_)) => {
+        Ok(_)
+        | Err(
+            ReadError::NotFound | ReadError::Withdrawn(_) | ReadError::UnconfirmedWithdrawal(_),
+        ) => {
             let message = "damage on disk may have destroyed writes with their IDs, so it is unknown \
                 whether this peer took this record; submit it again";
             Err(StoreError::from(std::io::Error::other(message)).into())

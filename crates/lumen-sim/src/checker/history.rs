@@ -242,6 +242,8 @@ pub enum ReadOutcome {
     Withdrawn(Vec<RecordId>),
     /// Like `Found`, without that quorum.
     Unconfirmed(#[serde(with = "hex")] Vec<u8>),
+    /// Like `Withdrawn`, without a quorum, so it can lack a further retraction.
+    UnconfirmedWithdrawal(Vec<RecordId>),
 }
 
 /// Appends `events` to a history in JSON Lines.

@@ -21,7 +21,9 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
         let mut is_judged = *outcome != ReadOutcome::Unavailable;
         match outcome {
             ReadOutcome::Unavailable => report.unavailable_read_count += 1,
-            ReadOutcome::Withdrawn(_) => report.withdrawn_read_count += 1,
+            ReadOutcome::Withdrawn(_) | ReadOutcome::UnconfirmedWithdrawal(_) => {
+                report.withdrawn_read_count += 1
+            }
             ReadOutcome::Found(bytes) | ReadOutcome::Unconfirmed(bytes) => {
                 report.found_read_count += 1;
                 if !is_valid_record(timeline, id, bytes) {

@@ -333,10 +333,10 @@ fn describe_wrong_read(
     report: &mut Report,
 ) -> Option<String> {
     let returned_ids = match outcome {
-        ReadOutcome::Withdrawn(ids) if ids.is_empty() => {
+        ReadOutcome::Withdrawn(ids) | ReadOutcome::UnconfirmedWithdrawal(ids) if ids.is_empty() => {
             return Some(format!("gave no retraction of {id:?}"));
         }
-        ReadOutcome::Withdrawn(ids) => &ids[..],
+        ReadOutcome::Withdrawn(ids) | ReadOutcome::UnconfirmedWithdrawal(ids) => &ids[..],
         ReadOutcome::NotFound => &[],
         ReadOutcome::Found(_) => {
             return is_withdrawal_missed(timeline, id, interval, report)
@@ -352,6 +352,9 @@ fn describe_wrong_read(
         return Some(format!(
             "gave {other_id:?}, which is no retraction of {id:?} by its author"
         ));
+    }
+    if matches!(outcome, ReadOutcome::UnconfirmedWithdrawal(_)) {
+        return None;
     }
     let missed_ids = submissions
         .map(|it| &it.id)

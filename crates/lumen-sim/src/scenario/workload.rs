@@ -178,6 +178,14 @@ pub(super) async fn read_random_record(cluster: &Cluster<'_>, peer: &SimulatedPe
     read_record(cluster, peer, id).await;
 }
 
+fn hash_records(records: &[lumen_core::Record]) -> Vec<RecordId> {
+    Vec::from_iter(
+        records
+            .iter()
+            .map(|it| RecordId::from_record_bytes(it.bytes())),
+    )
+}
+
 /// Reads `id` through `peer`. Returns the latency if the result is a record or a confirmed absence.
 pub(super) async fn read_record(
     cluster: &Cluster<'_>,
@@ -193,11 +201,9 @@ pub(super) async fn read_record(
         Some(Ok(found)) if found.is_confirmed => ReadOutcome::Found(found.record.bytes().to_vec()),
         Some(Ok(found)) => ReadOutcome::Unconfirmed(found.record.bytes().to_vec()),
         Some(Err(ReadError::NotFound)) => ReadOutcome::NotFound,
-        Some(Err(ReadError::Withdrawn(records))) => {
-            let ids = records
-                .iter()
-                .map(|it| RecordId::from_record_bytes(it.bytes()));
-            ReadOutcome::Withdrawn(ids.collect())
+        Some(Err(ReadError::Withdrawn(records))) => ReadOutcome::Withdrawn(hash_records(&records)),
+        Some(Err(ReadError::UnconfirmedWithdrawal(records))) => {
+            ReadOutcome::UnconfirmedWithdrawal(hash_records(&records))
         }
         _ => ReadOutcome::Unavailable,
     };

@@ -125,12 +125,14 @@ impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::NotFound => Self::NotFound(error.to_string()),
-            ReadError::Withdrawn(records) => Self::Withdrawn(
-                records
-                    .iter()
-                    .filter_map(DecodedRetraction::from_record)
-                    .collect(),
-            ),
+            ReadError::Withdrawn(records) | ReadError::UnconfirmedWithdrawal(records) => {
+                Self::Withdrawn(
+                    records
+                        .iter()
+                        .filter_map(DecodedRetraction::from_record)
+                        .collect(),
+                )
+            }
             ReadError::Unavailable => Self::Unavailable(error.to_string()),
             ReadError::Overloaded => Self::Overloaded,
         }

@@ -110,6 +110,7 @@ fn miss_without_the_saved_retraction_fails() {
     for outcome in [
         ReadOutcome::NotFound,
         ReadOutcome::Withdrawn(vec![record_id]),
+        ReadOutcome::UnconfirmedWithdrawal(vec![record_id]),
     ] {
         assert!(
             (add_retraction(1, false).0.add_read(1, outcome)).has_violation(Property::Retraction)

@@ -71,7 +71,11 @@ fn record_is_returned_as_unconfirmed_without_a_quorum() {
             "{duration:?}"
         );
         append_records(&peers[1..2], &retractions[1..]);
-        assert_withdrawn(&peers[0], &retractions[1..]).await;
+        let expected = ReadError::UnconfirmedWithdrawal(vec![retractions[1].clone().into_record()]);
+        assert_eq!(
+            peers[0].peer().read_record(records[1].id()).await,
+            Err(expected)
+        );
 
         sleep(Duration::from_secs(120)).await;
         let (is_confirmed, duration) = time_read(&peers[2], &records[0]).await;
