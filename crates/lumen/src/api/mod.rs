@@ -6,6 +6,7 @@ mod confirmation;
 mod control;
 mod description;
 mod error;
+mod expiry;
 mod extract;
 mod import_entries;
 mod import_form;

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+
+use super::expiry::Expiry;
 
 const CODE_TIMEOUT: Duration = Duration::from_secs(5 * 60);
 const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -43,7 +44,7 @@ impl PageSessions {
 pub(super) struct SecretSet {
     timeout: Duration,
     /// In order of expiry. Hashes compare in constant time.
-    entries: VecDeque<(blake3::Hash, Instant)>,
+    entries: VecDeque<(blake3::Hash, Expiry)>,
 }
 
 impl SecretSet {
@@ -65,8 +66,7 @@ impl SecretSet {
             self.entries.pop_front();
         }
         let hash = blake3::hash(secret.as_bytes());
-        self.entries
-            .push_back((hash, Instant::now() + self.timeout));
+        self.entries.push_back((hash, Expiry::new(self.timeout)));
     }
 
     /// Returns whether `secret` was present and had not expired.
@@ -75,7 +75,7 @@ impl SecretSet {
         let index = self.entries.iter().position(|entry| entry.0 == hash);
         index
             .and_then(|index| self.entries.remove(index))
-            .is_some_and(|(_, expires_at)| Instant::now() < expires_at)
+            .is_some_and(|(_, expiry)| !expiry.has_passed())
     }
 }
 
@@ -87,6 +87,15 @@ mod tests {
     fn expired_secret_is_invalid() {
         let mut secrets = SecretSet::new(Duration::ZERO);
         let secret = secrets.create_secret();
+        assert!(!secrets.remove_secret(&secret));
+    }
+
+    /// Tokio's paused clock stands still like the monotonic one in a suspend.
+    #[tokio::test(start_paused = true)]
+    async fn secret_expires_during_a_suspend() {
+        let mut secrets = SecretSet::new(Duration::from_millis(1));
+        let secret = secrets.create_secret();
+        std::thread::sleep(Duration::from_millis(20));
         assert!(!secrets.remove_secret(&secret));
     }
 

@@ -10,11 +10,12 @@ use axum::http::StatusCode;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use tokio::io::AsyncWriteExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::confirmation::Confirmation;
 use super::error::ApiError;
+use super::expiry::Expiry;
 use super::extract::{IdSegment, read_body};
 use super::imports::write_log;
 use super::upload_slot::{Upload, UploadState, UploadStatus};
@@ -140,7 +141,7 @@ async fn mark_upload_refused(state: &Arc<ApiState>) {
 
 fn start_expiry_timer(state: Weak<ApiState>) -> AbortOnDropHandle<()> {
     AbortOnDropHandle::new(tokio::spawn(async move {
-        sleep(UPLOAD_IDLE_TIMEOUT).await;
+        Expiry::new(UPLOAD_IDLE_TIMEOUT).wait_until_passed().await;
         if let Some(state) = state.upgrade() {
             let mut upload = state.uploads.upload.lock();
             upload.take_if(|upload| upload.expiry_timer.is_some());
