@@ -53,6 +53,23 @@ answers truthfully, but omits no row again unasked. It checks that no foreign re
 
 CI runs 60 seeds. 2,000 pass, with `LUMEN_IMPORT_SEED_COUNT`. It found two needless questions in my first versions, and no leak. It leaves out the cases below.
 
+I disabled 22 rules one at a time, and a test failed for each. The model test alone caught 6 of them.
+
+## Cost
+
+Real processes, 4 peers, 100,000 rows of which 1,000 are private. CPU seconds of the command in 3 alternating runs, both in the optimized dev profile, on a loaded machine:
+
+| Import | 69876ded | Now |
+|---|--:|--:|
+| First | 3.54 to 3.62 | 3.41 to 3.74 |
+| Repeated | 1.27 to 1.50 | 1.45 to 1.53 |
+| `--replace` of one cell | 1.50 to 1.54 | 1.57 to 1.75 |
+| Another file of 2 rows | 0.05 | 0.05 to 0.06 |
+
+The page and the API run the same code, and were not timed. The five samples give the same 15,814 payloads, without a question.
+
+The aim of fewer special cases is met only for the withheld rows. The comparison and the datasets grew by about 1,500 lines, for the migration and for the new questions.
+
 ## What stays open
 
 | Case | Two histories that need opposite results |
@@ -60,5 +77,5 @@ CI runs 60 seeds. 2,000 pass, with `LUMEN_IMPORT_SEED_COUNT`. It found two needl
 | The withheld last rows of a file that is edited on a computer without its dataset | They look like appended rows. A public hash of them would let anyone enumerate their cells, and a question would stop every extended file. |
 | A row that left the file and returns edited, without its key | It looks like a new observation. |
 | A separate list under an old name that has all earlier rows | It has the bytes of an extension. |
-| A copy under a new name in which every row is edited | It looks like other observations. A copy with one equal row, or with fewer columns on another computer, is now recognized. |
+| A copy under a new name in which every row is edited | It looks like other observations. One that only adds columns to the rows of another computer is now recognized. |
 | Rows that a release before 0.3.0 garbled | No rule maps them to today's rows. Those that only lack a column, such as `coreid`, now cause a question. |

@@ -111,7 +111,27 @@ plant_bug step-ends-inside-address 'test address_that_exceeds_a_step_has_no_with
     lumen-peer/src/reads/listing_step.rs 'scan.last_id < get_last_id(first_address)' 'scan.last_id = scan.last_id.max(get_last_id(first_address)); false'
 
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
-packages=(--quiet --release --package lumen-sim --package lumen-peer)
+# Imports.
+plant_bug import-withdraws-by-key 'test ownership_model' \
+    lumen-import/src/comparison/published_rows.rs 'comparison.member_ids.contains(&id)' \
+    'comparison.member_ids.contains(&id) || key.is_some_and(|it| comparison.keys.contains_key(&it))'
+plant_bug import-trusts-old-adoptions 'test adopted_record_is_withdrawn_only' \
+    lumen-import/src/datasets/mod.rs 'entry.dataset_tag == dataset.tag && entry.is_proven()' 'entry.dataset_tag == dataset.tag'
+plant_bug import-compares-all-sources 'test ownership_model' \
+    lumen-import/src/comparison/published_rows.rs 'comparison.sources.contains(&row.identity.source)' \
+    'comparison.sources.contains(&row.identity.source) || comparison.settings.is_reused("source")'
+plant_bug import-ignores-missing-rows 'test ownership_model' \
+    lumen-import/src/comparison/questions.rs 'self.ask_about_unlocated_rows(plan)' 'None'
+plant_bug import-ignores-listed-rows 'test ownership_model' \
+    lumen-import/src/comparison/questions.rs 'self.ask_about_listed_rows(plan)' 'None'
+plant_bug import-ignores-foreign-records 'test tests::ownership::record_' \
+    lumen-import/src/comparison/questions.rs 'self.ask_about_foreign_records(plan)' 'None'
+plant_bug import-withdraws-hidden-rows 'test reused_option_withdraws_no_row' \
+    lumen-import/src/comparison/questions.rs 'self.ask_about_reused_omissions(plan)' 'None'
+plant_bug import-adds-omitted-columns 'test second_computer_asks' \
+    lumen-import/src/comparison/questions.rs 'self.ask_about_omitted_columns(plan)' 'None'
+
+packages=(--quiet --release --package lumen-sim --package lumen-peer --package lumen-import)
 cargo build "${packages[@]}" --bins --tests &> output.txt || { cat output.txt >&2; exit 1; }
 
 # Prints what detects the bug $1, and passes without it.
