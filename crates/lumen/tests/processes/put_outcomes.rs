@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -41,9 +41,8 @@ async fn put_fails_while_the_peer_stays_overloaded() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn put_whose_peer_stops_identifies_its_record() -> Result<()> {
-    let mut cluster = TestCluster::start(1).await?;
+/// Returns once the only peer of `cluster` has stored the record.
+async fn start_pending_put(cluster: &TestCluster) -> Result<Child> {
     let child = Command::new(BINARY)
         .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
         .args(["put", "--timeout-ms", "180000"])
@@ -52,6 +51,13 @@ async fn put_whose_peer_stops_identifies_its_record() -> Result<()> {
         .stderr(Stdio::piped())
         .spawn()?;
     (cluster.peers[0].wait_for_status(TIMEOUT, |status| status.pending_write_count == 1)).await?;
+    Ok(child)
+}
+
+#[tokio::test]
+async fn put_whose_peer_stops_identifies_its_record() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let child = start_pending_put(&cluster).await?;
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.peers[0].kill();
     let output = child.wait_with_output()?;
@@ -117,14 +123,7 @@ async fn writes_without_a_quorum_are_reported_on_four_machines_and_saved_after_a
 #[tokio::test]
 async fn interrupted_put_identifies_its_record() -> Result<()> {
     let cluster = TestCluster::start(1).await?;
-    let child = Command::new(BINARY)
-        .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
-        .args(["put", "--timeout-ms", "180000"])
-        .stdin(Stdio::null())
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()?;
-    (cluster.peers[0].wait_for_status(TIMEOUT, |status| status.pending_write_count == 1)).await?;
+    let child = start_pending_put(&cluster).await?;
     kill_process(Pid::from_child(&child), Signal::INT)?;
     let output = child.wait_with_output()?;
     let stderr = String::from_utf8(output.stderr)?;
