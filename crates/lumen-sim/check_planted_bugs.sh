@@ -110,7 +110,6 @@ plant_bug vote-for-vanished-record 'test record_that_is_withdrawn_during_a_scan_
 plant_bug step-ends-inside-address 'test address_that_exceeds_a_step_has_no_withdrawn_record' \
     lumen-peer/src/reads/listing_step.rs 'scan.last_id < get_last_id(first_address)' 'scan.last_id = scan.last_id.max(get_last_id(first_address)); false'
 
-export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 # Imports.
 plant_bug import-withdraws-by-key 'test ownership_model' \
     lumen-import/src/comparison/published_rows.rs 'comparison.member_ids.contains(&id)' \
@@ -131,6 +130,7 @@ plant_bug import-withdraws-hidden-rows 'test reused_option_withdraws_no_row' \
 plant_bug import-adds-omitted-columns 'test second_computer_asks' \
     lumen-import/src/comparison/questions.rs 'self.ask_about_omitted_columns(plan)' 'None'
 
+export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 packages=(--quiet --release --package lumen-sim --package lumen-peer --package lumen-import)
 cargo build "${packages[@]}" --bins --tests &> output.txt || { cat output.txt >&2; exit 1; }
 
