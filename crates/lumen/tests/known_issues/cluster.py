@@ -17,8 +17,15 @@ from internet import Site
 from peers import BINARY
 
 FIRST_PORT = 7000
+MAX_BATCH_SIZE = 10_000
 RELAY_PORT = 7843
 RING_SIZE = 2**32
+# The promised time.
+CONVERGENCE_TIMEOUT_S = 600
+
+
+def contains_address(ring_slice: dict[str, int], address: int) -> bool:
+    return (address - ring_slice["start"]) % RING_SIZE < ring_slice["length"]
 
 
 class Peer:
@@ -30,9 +37,10 @@ class Peer:
 
     def __repr__(self) -> str:
         status = self.get_status()
+        slice_length = status["slice"]["length"] if status["slice"] else 0
         return (
             f"<{self.machine_id} {status['state']} {status['reachability']['state']}"
-            f" slice={status['slice']['length'] / RING_SIZE:.1%} records={status['record_count']}"
+            f" slice={slice_length / RING_SIZE:.1%} records={status['record_count']}"
             f" neighbors={status['neighbor_count']} problems={self.list_problem_codes()}>"
         )
 
@@ -90,16 +98,27 @@ class Peer:
     def is_complete(self) -> bool:
         return self.get_status()["state"] == "complete"
 
-    def read_absent_record(self) -> int:
+    def is_public(self) -> bool:
+        return self.get_status()["reachability"]["state"] == "public"
+
+    def read_absent_record(self, address: int | None = None) -> int:
         """Returns the HTTP status: 404 for `not_found`, 503 for `unavailable`."""
-        return self.send_request("GET", f"/v1/records/{os.urandom(32).hex()}").status_code
+        prefix = os.urandom(4) if address is None else address.to_bytes(4, "big")
+        return self.send_request(
+            "GET", f"/v1/records/{(prefix + os.urandom(28)).hex()}"
+        ).status_code
+
+    def has_quorums(self) -> bool:
+        """Returns whether 64 writes at random addresses are saved, and a miss is `not_found`."""
+        saved_ids = self.write_payloads((os.urandom(100) for _ in range(64)), timeout_ms=5000)
+        return len(saved_ids) == 64 and self.read_absent_record() == 404
 
     def count_missing_records(self, record_ids: set[str]) -> int:
         """Counts the `record_ids` that are in the slice but not on the disk."""
         own_slice = self.get_status()["slice"]
         stored_ids = self.send_request("GET", "/v1/local/ids").raise_for_status().text.split()
         return sum(
-            (int(record_id[:8], 16) - own_slice["start"]) % RING_SIZE < own_slice["length"]
+            contains_address(own_slice, int(record_id[:8], 16))
             for record_id in record_ids.difference(stored_ids)
         )
 
@@ -116,8 +135,16 @@ class Peer:
         return {result["id"] for result in results if result.get("status") == "saved"}
 
     def save_records(self, record_count: int, payload_bytes: int = 100) -> set[str]:
-        saved_ids = self.write_payloads(os.urandom(payload_bytes) for _ in range(record_count))
-        require_setup(len(saved_ids) == record_count, f"{record_count} records are saved")
+        key = AuthorKey.generate()
+        return self.save_signed_records(
+            [key.sign_record(os.urandom(payload_bytes)) for _ in range(record_count)]
+        )
+
+    def save_signed_records(self, records: list[Record]) -> set[str]:
+        saved_ids: set[str] = set()
+        for index in range(0, len(records), MAX_BATCH_SIZE):
+            saved_ids |= self.write_records(records[index : index + MAX_BATCH_SIZE], 30_000)
+        require_setup(len(saved_ids) == len(records), f"{len(records)} records are saved")
         return saved_ids
 
     def save_batches(self, batch_count: int, batch_size: int, payload_bytes: int) -> set[str]:
@@ -150,7 +177,13 @@ class Cluster:
         self.local_host = local_host
         self.peers: list[Peer] = []
 
-    def add_peer(
+    def add_peer(self, *arguments: str, **options: Any) -> Peer:
+        """Calls `spawn_peer`, and waits for the peer's API."""
+        peer = self.spawn_peer(*arguments, **options)
+        peer.wait_for_api()
+        return peer
+
+    def spawn_peer(
         self, *arguments: str, host: Host | None = None, ticket: str = "", machine_id: str = ""
     ) -> Peer:
         """The first peer founds the network. The others join with `ticket`, or with the first's."""
@@ -158,7 +191,7 @@ class Cluster:
         port = FIRST_PORT + index if isinstance(host, Namespace) else 0
         network = f"--join={ticket or self.peers[0].get_ticket()}" if index else "--new-network"
         peer = Peer(self.directory / f"peer-{index}", host, machine_id or f"machine-{index}")
-        peer.start(f"--listen={host.listen_ip}:{port}", network, *arguments)
+        peer.spawn_process(f"--listen={host.listen_ip}:{port}", network, *arguments)
         self.peers.append(peer)
         return peer
 
@@ -174,6 +207,12 @@ class Cluster:
         relay = Relay(self.directory / f"relay-{site.link_name}", site, host_name)
         relay.start()
         return relay
+
+    def wait_for_voters(self, voter_count: int) -> None:
+        wait_for_setup(
+            lambda: all(peer.get_status()["min_voter_count"] >= voter_count for peer in self.peers),
+            f"every address has {voter_count} voters",
+        )
 
     def is_complete(self) -> bool:
         return all(peer.is_complete() for peer in self.peers)

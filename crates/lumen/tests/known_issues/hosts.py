@@ -61,6 +61,11 @@ class Namespace(Host):
             raise SetupError(error_text)
         return output
 
+    def limit_cores(self, core_count: int) -> None:
+        """Applies to the processes that start afterward."""
+        cores = sorted(os.sched_getaffinity(0))[:core_count]
+        self.command_prefix += ("taskset", "--cpu-list", ",".join(map(str, cores)))
+
     def add_drop_rule(self, condition: str) -> None:
         """Drops the incoming packets that match the nftables expression `condition`."""
         self.run_script(f"""

@@ -12,12 +12,6 @@ from hosts import Namespace
 pytestmark = [pytest.mark.large, pytest.mark.timeout(1800)]
 
 
-def limit_cores(namespace: Namespace, core_count: int) -> None:
-    """Applies to the processes that start afterward."""
-    cores = sorted(os.sched_getaffinity(0))[:core_count]
-    namespace.command_prefix += ("taskset", "--cpu-list", ",".join(map(str, cores)))
-
-
 def start_ring(
     cluster: Cluster,
     namespace: Namespace,
@@ -47,7 +41,7 @@ def test_ring_recovers_from_a_partition_into_many_groups(
 ) -> None:
     """240 peers on 4 cores are split into 20 groups for 150 s; in the control, into 2."""
     group_count = 2 if is_control else 20
-    limit_cores(namespace, 4)
+    namespace.limit_cores(4)
     ip_addresses = [f"127.1.{index // 2 % group_count}.{index + 1}" for index in range(240)]
     start_ring(cluster, namespace, ip_addresses, peers_per_machine=2, replication=5)
     cluster.peers[0].save_records(5000, 40)
@@ -73,7 +67,7 @@ def test_ring_recovers_from_a_restart_of_all_peers(
     for peer in cluster.peers:
         peer.process.kill()
 
-    limit_cores(namespace, 1)
+    namespace.limit_cores(1)
     for peer in cluster.peers:
         peer.process.wait()
         peer.spawn_process(f"--clock-offset-ms={0 if is_control else 86_400_000}")

@@ -5,11 +5,8 @@ import time
 
 import pytest
 
-from cluster import Cluster
+from cluster import CONVERGENCE_TIMEOUT_S, Cluster
 from expected_failures import expect_failure
-
-# The promised time.
-CONVERGENCE_TIMEOUT_S = 600
 
 
 @pytest.mark.slow
