@@ -8,6 +8,9 @@ The invariant is now that an operation omits a known lineage only if a stored re
 It judged a read by the history that the read had chosen, so a reader that dropped a lineage also dropped the duty to find its records. It never reverted a sole voter.
 It now tracks, beside each ledger, the lineages that it has ever had, and beside each recovery, what its probe found. Neither uses the rules under test. Each rule of 0.3.0 is a mutation that it must detect.
 
+The first version passed 10,000 seeds, but missed the mutation that makes a reader ignore its ledger: every probe reached the abandoned voters, so they rarely became dormant.
+Half of the mistaken recoveries now leave a partition behind. That mutation then failed at seed 58, and symmetric replacement at seed 204. Two directed schedules had also passed for a wrong reason, which their mutations showed.
+
 ## Which lineage may be omitted
 
 | Option | Result |

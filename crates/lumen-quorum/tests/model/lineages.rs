@@ -36,6 +36,8 @@ fn abandoned_voters_return_while_their_successors_are_offline() {
 #[test]
 fn abandoned_voters_return_to_a_reader_that_has_withdrawn() {
     let mut schedule = save_after_recovery();
+    schedule.change_voters(&[4, 5], &[3]);
+    schedule.send_histories(4, &[3]);
     schedule.apply_locally(&[3], &[SetHeldRange(RIGHT_RANGE)]);
     schedule.check_read_quorum(&[3, 4, 5], true);
     schedule.check_read_quorum(&[3, 0, 1], false);
@@ -67,7 +69,9 @@ fn abandoned_voters_return_to_a_peer_that_has_missed_the_install() {
         schedule.run_operation(LineageProbe, &voters);
     }
     schedule.save_record(&[4, 5]);
-    schedule.run_operation(LineageProbe, &[3, 0, 1]);
+    for peers in [[3, 0, 1], [0, 1, 3], [1, 3, 0]] {
+        schedule.run_operation(LineageProbe, &peers);
+    }
     schedule.check_read_quorum(&[3, 0, 1], false);
     schedule.check_outcome();
 }

@@ -66,6 +66,8 @@ pub struct Scheduler {
     ranges: &'static [AddressRange],
     /// Many local actions happen at this process, so that they coincide.
     focus_index: usize,
+    /// The peers that the latest recovery has omitted, while a partition separates them from the others.
+    separated_peers: PeerSet,
     /// The number of delays that the current step is nested in.
     nesting_depth: usize,
     step_count: usize,
@@ -149,6 +151,7 @@ impl Scheduler {
                 false => &[WHOLE_RANGE, WHOLE_RANGE, LEFT_RANGE, RIGHT_RANGE],
             },
             focus_index: rng.random_range(0..setup.voter_count),
+            separated_peers: 0,
             nesting_depth: 0,
             step_count: 0,
             record_count: 0,
@@ -239,7 +242,17 @@ impl Scheduler {
                 let omitted_peers = if is_mistaken { self.choose_peers() } else { 0 };
                 let index = index % self.setup.peer_count;
                 let voters = self.choose_peers() & !omitted_peers & 0xff;
-                return self.start_operation(index, OperationKind::Recovery(voters, omitted_peers));
+                let is_partitioned = is_mistaken && self.rng.random_bool(0.5);
+                self.separated_peers = if is_partitioned { omitted_peers } else { 0 };
+                self.start_operation(index, OperationKind::Recovery(voters, omitted_peers))?;
+                // The holders settle their lineages at once, so that later writes omit the replaced ones.
+                let settling_count = if is_partitioned {
+                    self.setup.peer_count
+                } else {
+                    0
+                };
+                return (0..settling_count)
+                    .try_for_each(|it| self.start_operation(it, OperationKind::LineageProbe));
             }
             Step::ResumeOperation => {
                 let id = self.world.operations.keys().choose(&mut self.rng).copied();
@@ -335,7 +348,9 @@ impl Scheduler {
         while let Some(operation) = self.world.operations.get(&operation_id) {
             let process_index = operation.process_index;
             let mut indices = operation.list_pending_processes(self.setup.peer_count);
-            indices.retain(|index| request_counts[*index] < 2);
+            indices.retain(|index| {
+                request_counts[*index] < 2 && self.can_reach(process_index, *index)
+            });
             indices.shuffle(&mut self.rng);
             let probability = self.delay_probability * if indices.is_empty() { 3.0 } else { 1.0 };
             if self.draw_suspension(process_index, probability)? {
@@ -366,7 +381,7 @@ impl Scheduler {
         let (id, probability) = (self.actions.len(), self.rng.random_range(0.0..1.0));
         self.apply_action(Action::SendHistories(id, sender_index))?;
         for index in 0..self.world.processes.len() {
-            if self.rng.random_bool(probability) {
+            if self.rng.random_bool(probability) && self.can_reach(sender_index, index) {
                 self.apply_action(Action::MergeHistories(id, index))?;
                 if self.rng.random_bool(0.7) {
                     self.apply_action(Action::Local(index, LocalAction::StoreLedger))?;
@@ -374,6 +389,11 @@ impl Scheduler {
             }
         }
         Ok(())
+    }
+
+    /// A clone is on the side of the peers that are not separated.
+    fn can_reach(&self, sender_index: usize, receiver_index: usize) -> bool {
+        self.separated_peers >> sender_index & 1 == self.separated_peers >> receiver_index & 1
     }
 
     fn choose_process_of(&mut self, peer_index: usize) -> usize {

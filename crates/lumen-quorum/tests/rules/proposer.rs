@@ -68,3 +68,21 @@ fn failed_attempts_leave_a_history_that_can_be_decoded() {
     let histories = create_map(&(2..400).fold(create_history(1, 0..3), add_proposal));
     assert_eq!(decode_copy(&histories), histories);
 }
+
+#[test]
+fn a_recovery_installs_nothing_after_the_probe_of_a_later_one() {
+    let recovery = crate::create_recovery(&create_configuration(5, [0]), 9);
+    for reserved_epoch in [5, 6] {
+        let mut state = crate::create_state(0, &recovery);
+        let mut attempt =
+            lumen_quorum::Attempt::from_histories(&state, crate::create_map(&recovery));
+        attempt.start_spread_under(crate::create_map(&recovery));
+        let ballot = crate::create_ballot(&state, &Default::default());
+        attempt.tally.add_ballot(state.ledger().peer_id(), &ballot);
+        state.reserve_epoch(&[crate::RANGE], reserved_epoch);
+        assert_eq!(
+            attempt.install_proposals(&mut state).is_empty(),
+            reserved_epoch > 5
+        );
+    }
+}
