@@ -15,3 +15,7 @@ file may have been changed back by then: the peer would withdraw a row that a la
 **Tests.** `replacement_withdraws_a_record_only_once_its_correction_is_saved`, `withdrawal_names_only_a_saved_successor_and_never_changes_it`.
 
 **Cost.** An offline correction takes a second command, and both versions are public in between. A retraction without a successor is still signed at once, so an edit that the import cannot pair with its old row has no such protection.
+
+**A second case,** left open by the first fix and found by its developer, a model. An edit of over 3 cells without a key is not paired: it is a row that is gone and a new one, and its old record went at once.
+Such a record now waits while a new row that succeeds no record is pending. A private row does not wait, and neither does a deletion beside only paired corrections.
+The test is `replacement_keeps_a_record_while_an_edit_that_it_cannot_pair_is_pending`.

@@ -115,6 +115,14 @@ impl Client {
         self.write_session_records(None, records, timeout).await
     }
 
+    /// The time with which to date a record. The status alone continues an earlier time after a
+    /// suspend, and has the own clock's after a start.
+    pub async fn read_network_time(&self, timeout: Duration) -> Result<Timestamp, ClientError> {
+        // The peer answers a batch only once it has measured network time.
+        self.write_records(&[], timeout).await?;
+        Ok(Timestamp(self.get_status().await?.network_time_us))
+    }
+
     /// Creates a single-use login code for the web page.
     pub async fn create_page_code(&self) -> Result<PageCode, ClientError> {
         self.request_json(Method::POST, "/v1/page-codes", Bytes::new())

@@ -6,6 +6,7 @@ use std::fs::TryLockError;
 use std::io::BufReader;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use fs_err::File;
@@ -17,7 +18,9 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use super::comparison::stamp::replace_valid_stamp;
-use super::comparison::{AuthorRecords, Comparison, ImportPlan, PENDING_WRITES, list_write_ids};
+use super::comparison::{
+    AuthorRecords, Comparison, ImportPlan, PENDING_WRITES, PublishedRow, list_write_ids,
+};
 use super::datasets::{Datasets, IdSet, Settings};
 use super::quota::check_disk_quota;
 use super::recorder::ImportRecorder;
@@ -28,9 +31,10 @@ use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, ValidatedFile,
     format_count, start_phase,
 };
-use lumen_client::{Client, ClientError};
+use lumen_client::{Client, ClientError, retry_while_overloaded};
 
 const LOCK_FILE: &str = "import-lock";
+const NETWORK_TIME_TIMEOUT: Duration = Duration::from_secs(30);
 const INCOMPLETE_IMPORT: &str =
     "the import is incomplete; repeating it publishes only the remaining rows";
 
@@ -56,10 +60,10 @@ pub async fn run_import(
         _ => None,
     };
     let import_file = async {
-        let now = Timestamp(match &client {
-            Some(client) => client.get_status().await?.network_time_us,
-            None => jiff::Timestamp::now().as_microsecond(),
-        });
+        let now = match &client {
+            Some(client) => read_network_time(client).await?,
+            None => Timestamp(jiff::Timestamp::now().as_microsecond()),
+        };
         let timestamp_limit = now.saturating_add(MAX_FUTURE_OFFSET);
         // Held from before the datasets are read, so that no other import changes them.
         let _lock = lock_imports(data_directory, options.dry_run)?;
@@ -125,6 +129,10 @@ pub async fn run_import(
         }
     }
     result
+}
+
+async fn read_network_time(client: &Client) -> Result<Timestamp, ClientError> {
+    retry_while_overloaded(|| client.read_network_time(NETWORK_TIME_TIMEOUT)).await
 }
 
 /// `None` in a dry run. Otherwise the caller holds the import lock.
@@ -201,7 +209,7 @@ async fn publish_rows(
         is_confirmed,
         "nothing was published or withdrawn: this plan was not confirmed"
     );
-    let now = Timestamp(client.get_status().await?.network_time_us);
+    let now = read_network_time(client).await?;
     let signer = block_in_place(|| RowSigner::start(comparison, &plan, key.clone(), now))?;
     start_phase(progress, "Saving", report.new_count as u64);
     let name = (comparison.settings.dataset.as_ref()).map(|dataset| dataset.name.clone());
@@ -214,9 +222,10 @@ async fn publish_rows(
     submission.context(INCOMPLETE_IMPORT)?;
     let mut withdrawals = signer.lock().list_withdrawals(&plan);
     let deferral = defer_withdrawals(submitter, &plan, &mut withdrawals).await;
-    report.deferred_count = deferral.context(INCOMPLETE_IMPORT)?;
-    report.withdrawn_count -= report.deferred_count;
-    report.corrected_count -= report.deferred_count;
+    let deferred = deferral.context(INCOMPLETE_IMPORT)?;
+    report.deferred_count = deferred.len();
+    report.withdrawn_count -= deferred.len();
+    report.corrected_count -= deferred.iter().filter_map(|it| it.1.successor).count();
     let mut pending_ids = plan.pending_ids;
     if comparison.settings.options.replace {
         let submission = submit_retractions(submitter, data_directory, key, withdrawals);
@@ -227,24 +236,40 @@ async fn publish_rows(
     Ok((summary, report))
 }
 
-/// Removes the withdrawals whose successor is not saved, and returns their number. A retraction is final
-/// and spreads at once, so the loss of this peer would otherwise leave neither version of the row.
+/// Removes and returns the withdrawals whose new version may not be saved. A retraction is final and
+/// spreads at once, so the loss of this peer would otherwise leave neither version of the row.
+/// `withdrawals` has the order of those in `plan`.
 async fn defer_withdrawals(
     submitter: &Submitter<'_>,
     plan: &ImportPlan,
     withdrawals: &mut Vec<Withdrawal>,
-) -> anyhow::Result<usize> {
-    if withdrawals.iter().all(|(_, it)| it.successor.is_none()) {
-        return Ok(0);
-    }
-    // The successors that an interrupted `--replace` has published.
-    let earlier_ids = (plan.withdrawals.iter()).filter_map(|(_, index)| plan.record_ids[(*index)?]);
-    submitter.save_records(earlier_ids.collect()).await?;
-    let unsaved_ids = submitter.list_unsaved_ids().await?;
-    let is_deferred = |(_, retraction): &mut Withdrawal| {
-        (retraction.successor).is_some_and(|id| unsaved_ids.contains(&id.prefix()))
+) -> anyhow::Result<Vec<Withdrawal>> {
+    let is_private = |(row, index): &(PublishedRow, Option<usize>)| {
+        index.is_none() && row.dropped_index.is_some()
     };
-    Ok(withdrawals.extract_if(.., is_deferred).count())
+    if plan.withdrawals.iter().all(is_private) {
+        return Ok(Vec::new());
+    }
+    // The rows that an interrupted `--replace` has published.
+    let earlier_ids = IdSet::from_iter(plan.pending_ids.iter().copied());
+    let earlier_ids = (plan.record_ids.iter().flatten().copied())
+        .filter(|id| earlier_ids.contains(&id.prefix()))
+        .chain((plan.withdrawals.iter()).filter_map(|(_, index)| plan.record_ids[(*index)?]));
+    submitter.save_records(earlier_ids.collect()).await?;
+    let (pending_ids, refused_ids) = submitter.list_unsaved_ids().await?;
+    // An edit that is too large to be paired looks like a row that is gone and a new one.
+    let successors = withdrawals.iter().filter_map(|it| it.1.successor);
+    let successor_ids = IdSet::from_iter(successors.map(|id| id.prefix()));
+    let has_unpaired_row = !pending_ids.is_subset(&successor_ids);
+    let mut planned = plan.withdrawals.iter();
+    let is_deferred = |(_, retraction): &mut Withdrawal| {
+        let is_private = planned.next().is_some_and(is_private);
+        match retraction.successor.map(|id| id.prefix()) {
+            Some(id) => pending_ids.contains(&id) || refused_ids.contains(&id),
+            None => has_unpaired_row && !is_private,
+        }
+    };
+    Ok(withdrawals.extract_if(.., is_deferred).collect())
 }
 
 /// Covers the content of each row that `plan` publishes, and each record that it withdraws.

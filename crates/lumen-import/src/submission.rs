@@ -117,12 +117,14 @@ impl<'a> Submitter<'a> {
         Ok(())
     }
 
-    /// Those of the records that this submitter has taken that are not saved by now.
-    pub async fn list_unsaved_ids(&self) -> Result<IdSet> {
+    /// Those of the records that this submitter has taken that are still pending, and the refused ones.
+    pub async fn list_unsaved_ids(&self) -> Result<(IdSet, IdSet)> {
         let pending_ids = self.pending_ids.lock().clone();
-        let mut ids = retain_pending_ids(self.client, &pending_ids).await?;
-        ids.extend(self.refused_ids.lock().iter());
-        Ok(ids)
+        let pending_ids = retain_pending_ids(self.client, &pending_ids).await?;
+        Ok((
+            pending_ids,
+            self.refused_ids.lock().iter().copied().collect(),
+        ))
     }
 
     /// Waits for the saves of records that exist already, as for those of a batch. Only a submission

@@ -204,7 +204,8 @@ async fn save_successor(
         return Ok(());
     };
     submitter.save_records(vec![id]).await?;
-    let is_saved = !submitter.list_unsaved_ids().await?.contains(&id.prefix());
+    let (pending_ids, refused_ids) = submitter.list_unsaved_ids().await?;
+    let is_saved = !pending_ids.contains(&id.prefix()) && !refused_ids.contains(&id.prefix());
     ensure!(is_saved, ClientError::Unsaved(id));
     Ok(())
 }

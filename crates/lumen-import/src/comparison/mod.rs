@@ -30,6 +30,7 @@ pub use listing::{
 use lumen_core::Timestamp;
 use lumen_query::Members;
 pub use plan::ImportPlan;
+pub use published_rows::PublishedRow;
 #[cfg(test)]
 pub use published_rows::PublishedRows;
 pub use withheld_rows::hash_column_names;

@@ -77,7 +77,10 @@ async fn save_payload(
 ) -> anyhow::Result<(WriteResult, jiff::Timestamp)> {
     let timestamp = match timestamp {
         Some(timestamp) => timestamp,
-        None => (retry_until_admitted(deadline, || read_network_time(client, deadline)).await)
+        None => (retry_until_admitted(deadline, || {
+            client.read_network_time(deadline - Instant::now())
+        })
+        .await)
             .map_err(|error| anyhow!("the record is not stored: {:#}", anyhow!(error)))?,
     };
     let time = jiff::Timestamp::from_microsecond(timestamp.0)?;
@@ -120,12 +123,6 @@ fn add_retry_advice(error: anyhow::Error, time: jiff::Timestamp) -> anyhow::Erro
         "{error:#}. Repeat the command with --timestamp {time}, which creates no second record if the \
          peer has stored this one"
     )
-}
-
-async fn read_network_time(client: &Client, deadline: Instant) -> Result<Timestamp, ClientError> {
-    // A peer that has just started answers a batch only once it has measured network time.
-    client.write_records(&[], deadline - Instant::now()).await?;
-    Ok(Timestamp(client.get_status().await?.network_time_us))
 }
 
 async fn retry_until_admitted<T, F: Future<Output = Result<T, ClientError>>>(

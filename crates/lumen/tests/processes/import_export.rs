@@ -396,3 +396,40 @@ async fn export_succeeds_although_its_summary_cannot_be_printed() -> Result<()> 
     assert!(status.success() && directory.path().join("rows.jsonl").exists());
     Ok(())
 }
+
+/// After a suspend, the status has an outdated time in the same way.
+#[tokio::test]
+async fn import_waits_for_network_time_before_it_dates_its_rows() -> Result<()> {
+    use std::time::{Duration, Instant};
+
+    let mut cluster = TestCluster::start(5).await?;
+    let (peer, others) = cluster.peers.split_last_mut().unwrap();
+    (peer.spec.extra_arguments).push("--clock-offset-ms=-86400000".into());
+    let directory = tempfile::tempdir()?;
+    for attempt_index in 0..20 {
+        let (started_at, path) = (Instant::now(), directory.path().join("a.csv"));
+        std::fs::write(&path, format!("species,count\nHeron,{attempt_index}\n"))?;
+        let dataset = format!("--dataset={attempt_index}");
+        let since = format!(
+            "--since={}",
+            jiff::Timestamp::now() - Duration::from_hours(1)
+        );
+        others.iter().try_for_each(|it| it.suspend())?;
+        peer.restart().await?;
+        let mut command = build_command(&peer.spec.data_directory, &["import", &dataset]);
+        let import = tokio::task::spawn_blocking(move || command.arg(path).output());
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        others.iter().try_for_each(|it| it.resume())?;
+        // A peer that reaches nobody for longer uses its own clock, so a busy machine repeats the set-up.
+        let is_in_time = started_at.elapsed() < Duration::from_millis(1200);
+        let output = import.await??;
+        if is_in_time {
+            assert!(output.status.success(), "{output:?}");
+            let filter = format!("--where=count={attempt_index}");
+            let mut export = build_command(&peer.spec.data_directory, &["export", &since, &filter]);
+            assert_eq!(get_stdout(&mut export).lines().count(), 1);
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the machine is too busy to start a peer within 0.7 s")
+}

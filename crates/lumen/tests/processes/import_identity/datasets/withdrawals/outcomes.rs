@@ -63,6 +63,24 @@ async fn replacement_withdraws_a_record_only_once_its_correction_is_saved() -> R
 }
 
 #[tokio::test]
+async fn replacement_keeps_a_record_while_an_edit_that_it_cannot_pair_is_pending() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let edited = TABLE.replace("Coot,2024-05-03,3,", "Moorhen,2024-06-04,17,");
+    importer.run_command(0, "pause");
+    for _ in 0..2 {
+        let mut command = importer.build_import("a.csv --replace", &edited);
+        assert_failure(&mut command, 4, "Still public: 1 corrected record");
+    }
+    importer.run_command(0, "resume");
+    importer.wait_until_saved(0).await?;
+    importer.assert_species(&["Coot", "Heron", "Moorhen", "Ophrys", "Swan"]);
+    importer.assert_new_count("a.csv --replace", &edited, 0);
+    importer.assert_species(&["Heron", "Moorhen", "Ophrys", "Swan"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn withdrawal_names_only_a_saved_successor_and_never_changes_it() -> Result<()> {
     let importer = Importer::start().await?;
     importer.assert_new_count("a.csv", TABLE, 4);
