@@ -18,7 +18,9 @@ use super::datasets::{RowHashes, WithholdingReason, hash_texts};
 use super::formats::{InputFile, check_repeated_cells};
 use super::json_filter::{JsonFilter, Value, visit_cells};
 use super::locations::RowLocations;
-use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark};
+use super::privacy::{
+    PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark, is_unclear_mark,
+};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
@@ -322,7 +324,12 @@ impl<'a> RowCollector<'a> {
         if !self.privacy.filter_row(&findings, describe_row) {
             let row = DroppedRow::from_payload(&payload, describe_row(), options);
             let is_hidden = findings.mark.as_deref() == Some(HIDDEN_ROW_MARK);
-            (details.dropped_rows).extend(row.map(|row| DroppedRow { is_hidden, ..row }));
+            let unclear_mark = findings.mark.filter(|mark| is_unclear_mark(mark));
+            (details.dropped_rows).extend(row.map(|row| DroppedRow {
+                is_hidden,
+                unclear_mark,
+                ..row
+            }));
             return Ok(());
         }
         if cells.iter().all(|(_, text)| text.trim().is_empty()) {

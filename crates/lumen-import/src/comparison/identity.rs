@@ -70,6 +70,8 @@ pub struct DroppedRow {
     pub identity: RowIdentity,
     /// Whether it is only hidden in its sheet.
     pub is_hidden: bool,
+    /// Its mark, if that is only a flag without a clear answer.
+    pub unclear_mark: Option<String>,
 }
 
 impl DroppedRow {
@@ -84,6 +86,7 @@ impl DroppedRow {
         Some(Self {
             location,
             is_hidden: false,
+            unclear_mark: None,
             identity: RowIdentity::from_members(&members, &key_columns, &ignored_columns),
             ignored_columns,
         })

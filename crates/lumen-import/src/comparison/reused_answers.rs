@@ -51,6 +51,24 @@ impl Comparison<'_> {
         Some(question)
     }
 
+    /// `--private-rows drop` also omits a row whose flag is unclear, but only a clear one withdraws its record.
+    pub(super) fn ask_about_unclear_marks(&self, plan: &ImportPlan) -> Option<Question> {
+        let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
+        let rows = withdrawals.filter_map(|it| {
+            self.file
+                .details
+                .dropped_rows
+                .get(it.0.dropped_index? as usize)
+        });
+        let marks =
+            Vec::from_iter(rows.filter_map(|it| Some((&it.location, it.unclear_mark.as_ref()?))));
+        let (location, mark) = marks.first()?;
+        Some(QuestionKind::PrivateData.ask(format!(
+            "--replace would withdraw {location} only because {mark} (such rows: {}). To withdraw them, start that cell with yes or no, or delete the row. If the column is no flag, rename it or name it in --drop-columns",
+            marks.len()
+        )))
+    }
+
     /// An earlier `--private-columns include` was an answer about whole columns, and about the
     /// other private values of that time.
     pub(super) fn ask_about_included_values(&self, plan: &ImportPlan) -> Option<Question> {

@@ -269,7 +269,9 @@ fn find_marked_pair(row: &Row) -> Option<String> {
 fn is_marked_pair(name: &str, value: &str) -> bool {
     let role = match get_column_role(name) {
         // As in `Private position,Result`, both can be the titles of groups of columns.
-        ColumnRole::PrivateValueOrFlag if !is_numeric(value) => ColumnRole::AmbiguousFlag,
+        ColumnRole::PrivateValueOrFlag | ColumnRole::LocationFlag if !is_numeric(value) => {
+            ColumnRole::AmbiguousFlag
+        }
         role => role,
     };
     role.marks_row(value) && !has_annotation_mark(value)

@@ -1,6 +1,7 @@
 //! Recognizes private columns and rows by their names and values.
 
-use lumen_query::Members;
+use lumen_query::dates::{has_date_shape, is_date};
+use lumen_query::{Members, parse_finite_number};
 
 use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
@@ -53,9 +54,8 @@ const FLAG_WORDS: &str =
     "private privat prive confidential secret sensitive hidden restricted geheim";
 /// With one of these, a private name is that of an embargo.
 const DEADLINE_WORDS: &str = "until till before til tot bis jusqu* hasta";
-/// A private column with one of these words, or of [`VALUE_WORDS`], has text that is no flag.
-const TEXT_WORDS: &str = "name address guess description text details kommentar* opmerking* \
-    bemerkung* notat* notiz* anteckning* comentario*";
+/// With only these further words, a name such as `sensitive site` is a flag rather than a value.
+const SITE_WORDS: &str = "site nest";
 /// A private column with one of these words is no flag.
 const VALUE_WORDS: &str =
     "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
@@ -72,12 +72,14 @@ const CELL_WORDS: &str = "cell cel";
 const PERSON_WORDS: &str = "observer recorder collector volunteer user owner landowner person name \
     home postal street work number no nr details info information ip of mailing billing \
     emergency des de du beobachter* observateur waarnemer";
-const TRUE_VALUES: &str = "true t 1 1.0 -1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
+const TRUE_VALUES: &str =
+    "true t 1 1.0 -1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔ ✅ tak igen";
 const FALSE_VALUES: &str =
     "false f no n 0 0.0 nee nein non nej nie nem não denied onwaar falsch faux unchecked off";
-/// A consent has only these words and [`TRUE_VALUES`], as in `Yes, I agree`.
-const PERMISSION_WORDS: &str = "ok okay i agree* accept* allow* approved granted given permitted consent* \
-    please may can to publish* share* public open everyone all visible openbaar offentlich cc by nc sa";
+/// A consent has one of these words, and otherwise only [`FILLER_WORDS`], as in `Yes, I agree`.
+const PERMISSION_WORDS: &str = "yes ja oui si sim ok okay agree* accept* allow* approved granted given permitted \
+    consent* publish* share* public open everyone all visible openbaar offentlich";
+const FILLER_WORDS: &str = "i you it please may can to";
 /// These end the answer in a value such as `no (nest)`.
 const REMARK_SEPARATORS: [char; 8] = [',', ';', ':', '(', '[', '-', '–', '!'];
 /// Form servers and flattened JSON put the name of a group and one of these before a name.
@@ -102,8 +104,10 @@ pub enum ColumnRole {
     Land,
     /// Its values are private, as in `latitude (private)`.
     Private,
-    /// Like [`Self::PrivateFlag`], but a position is only a private value, as in `sensitive location`.
+    /// The same, but a yes or a date makes the row private, as in `private locality`.
     PrivateValueOrFlag,
+    /// Like [`Self::PrivateFlag`], but a position is only a private value, as in `sensitive location`.
+    LocationFlag,
     /// Its values are contact details.
     Contact,
     /// Its long numbers are telephone numbers, as in `cell`.
@@ -136,6 +140,7 @@ impl ColumnRole {
             role,
             Self::Ordinary | Self::Land | Self::Weather | Self::Access
         );
+        let is_grouped = is_neutral || matches!(role, Self::Private | Self::PrivateValueOrFlag);
         let separators = name.rmatch_indices(GROUP_SEPARATORS).take(MAX_GROUP_DEPTH);
         let mut flag_roles = separators.filter_map(|(offset, separator)| {
             // Other separators also join the words of one name, as in `bird-hide` and `lat-private`.
@@ -145,11 +150,10 @@ impl ColumnRole {
                 flag @ (Self::AmbiguousFlag | Self::AmbiguousConsent) if is_neutral && is_path => {
                     Some(flag)
                 }
-                Self::PrivateFlag | Self::PrivateValueOrFlag
-                    if is_path && (is_neutral || role == Self::Private) =>
-                {
-                    Some(Self::PrivateValueOrFlag)
+                Self::PrivateFlag | Self::LocationFlag if is_path && is_grouped => {
+                    Some(Self::LocationFlag)
                 }
+                flag @ Self::PrivateValueOrFlag if is_path && is_grouped => Some(flag),
                 _ => None,
             }
         });
@@ -159,10 +163,11 @@ impl ColumnRole {
     fn from_words(name: &str) -> Self {
         let spaced_words = separate_words(name);
         let mut words = Vec::from_iter(spaced_words.split_whitespace());
-        // A name can end with its possible values, as in `publish (y/n)`.
+        // A name can end with its possible values, as in `publish (y/n)`, or with `(see notes)`.
         if let [_, .., first, second] = words[..]
-            && is_listed(TRUE_VALUES, first)
-            && is_listed(FALSE_VALUES, second)
+            && (is_listed(TRUE_VALUES, first) && is_listed(FALSE_VALUES, second)
+                || (first, second) == ("or", "not")
+                || first == "see")
         {
             words.truncate(words.len() - 2);
         }
@@ -216,8 +221,15 @@ impl ColumnRole {
                 ]))
         {
             Self::PrivateFlag
-        } else if is_private && (has_word(VALUE_WORDS) || has_word(TEXT_WORDS)) {
+        } else if is_private && has_word(VALUE_WORDS) {
             Self::Private
+        } else if is_private
+            // `private locality` and `site (confidential)` have the value that they withhold.
+            && !has_word("privat*")
+            && !name.ends_with([')', ']'])
+            && has_only(&[FLAG_WORDS, AMBIGUOUS_PRIVATE_WORDS, ROW_WORDS, LOCATION_WORDS, SITE_WORDS])
+        {
+            Self::LocationFlag
         } else if is_private {
             Self::PrivateValueOrFlag
         } else if has_word(CONTACT_WORDS)
@@ -263,22 +275,49 @@ impl ColumnRole {
 
     /// Whether `--private-columns drop` removes the whole column.
     pub fn is_private(self) -> bool {
-        use ColumnRole::{Contact, Private, PrivateFlag, PrivateValueOrFlag};
-        matches!(self, Private | PrivateValueOrFlag | Contact | PrivateFlag)
+        use ColumnRole::{Contact, LocationFlag, Private, PrivateFlag, PrivateValueOrFlag};
+        matches!(
+            self,
+            LocationFlag | Private | PrivateValueOrFlag | Contact | PrivateFlag
+        )
     }
 
     /// Whether the name alone shows that the column can make a row private.
     pub fn is_flag(self) -> bool {
-        use ColumnRole::{Consent, PrivacyLevel, PrivateFlag, PrivateValueOrFlag};
+        use ColumnRole::{Consent, LocationFlag, PrivacyLevel, PrivateFlag, PrivateValueOrFlag};
         matches!(
             self,
-            PrivateFlag | PrivateValueOrFlag | PrivacyLevel | Consent
+            PrivateFlag | PrivateValueOrFlag | LocationFlag | PrivacyLevel | Consent
         )
     }
 
     /// Whether a cell with `text` makes its whole row private. Under the name of a flag, it does unless
     /// it is known to permit the publication. Under a name with other meanings, it needs a known answer.
     pub fn marks_row(self, text: &str) -> bool {
+        self.has_clear_mark(text) || self.has_unclear_mark(text)
+    }
+
+    /// Whether `text` is under the name of a flag, and no known permission. That withholds its row, but is
+    /// no evidence for a withdrawal: the column can mean something else, as `permission` with `verbal`.
+    pub fn has_unclear_mark(self, text: &str) -> bool {
+        let text = text.trim();
+        match self {
+            Self::LocationFlag => !is_negation(text) && !is_position(text),
+            // The end of an embargo, under a name that is not known as one.
+            Self::PrivateValueOrFlag => {
+                !is_position(text) && (is_date(text) || has_date_shape(text))
+            }
+            // A share of a whole is no answer.
+            Self::Consent => {
+                !is_permission(text)
+                    && !parse_finite_number(text).is_some_and(|it| it.fract() != 0.0)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether `text` says that its whole row is private.
+    pub fn has_clear_mark(self, text: &str) -> bool {
         let text = text.trim();
         let get_answer = || match text.split_once(REMARK_SEPARATORS) {
             Some((answer, _)) if answer.contains(char::is_alphabetic) => answer.trim_end(),
@@ -290,9 +329,9 @@ impl ColumnRole {
         match self {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
-            Self::PrivateValueOrFlag => !is_negation(text) && !is_position(text),
-            Self::Consent => !is_permission(text),
-            // As in `sensitive (see notes)`. A count can be 1, and a note can start with `on`.
+            Self::PrivateValueOrFlag | Self::LocationFlag if has_answer(TRUE_VALUES, true) => true,
+            Self::Consent if has_answer(FALSE_VALUES, false) => true,
+            // As in `sensitive (comment)`. A count can be 1, and a note can start with `on`.
             Self::Private if is_value_listed("yes true ja oui", text) => true,
             // A habitat or the name of a bird hide. A Danish spreadsheet writes `SAND` for true.
             Self::AmbiguousFlag if matches!(text, "Sand" | "sand") => false,
@@ -319,11 +358,12 @@ impl ColumnRole {
         members.iter_cells().any(|(name, text)| {
             let is_value = self != Self::Consent
                 && (has_listed_word(VALUE_WORDS, name)
-                    || has_listed_word(TEXT_WORDS, name)
+                    || has_listed_word("name address text description", name)
                     || is_position(text.trim_matches(['[', ']'])));
             match text.starts_with('{') {
                 true => self.has_marked_member(&text, depth + 1),
-                false => !is_value && self.marks_row(&text),
+                false if is_value => Self::Private.has_clear_mark(&text),
+                false => self.marks_row(&text),
             }
         })
     }
@@ -334,7 +374,7 @@ impl ColumnRole {
         match self {
             Self::Contact if is_numeric(text) => true,
             Self::TelephoneOrGrid if is_dialable_number(text) => true,
-            Self::PrivateValueOrFlag | Self::PrivateFlag | Self::Contact => {
+            Self::PrivateValueOrFlag | Self::LocationFlag | Self::PrivateFlag | Self::Contact => {
                 !is_negation(text)
                     && !is_value_listed(TRUE_VALUES, text)
                     && !is_uppercase_boolean(text, true)
@@ -353,7 +393,14 @@ impl ColumnRole {
 /// `part` is a pair of a name and a value, or other text beside such pairs.
 fn is_marked_part(part: &str) -> bool {
     match iter_embedded_cells(part).next() {
-        Some((role, value)) => role.marks_row(value),
+        // A label such as `secret location:` is about the row. A number is a private value.
+        Some((ColumnRole::PrivateValueOrFlag | ColumnRole::LocationFlag, value))
+            if !is_numeric(value) =>
+        {
+            !is_negation(value)
+        }
+        // A note such as `permission: farmer` is no flag.
+        Some((role, value)) => role.has_clear_mark(value),
         None => has_private_mark(part),
     }
 }
@@ -371,9 +418,16 @@ fn is_permission(text: &str) -> bool {
     is_missing_value(text) && text != "?"
         || is_value_listed(TRUE_VALUES, text)
         || parse_boolean(text) == Some(true)
-        || text.contains(char::is_alphabetic)
-            && !text.contains('?')
-            && has_only_listed_words(&format!("{PERMISSION_WORDS} {TRUE_VALUES}"), text)
+        || is_permission_phrase(text)
+        || has_only_listed_words("cc by nc sa", text) && has_listed_word("cc", text)
+}
+
+/// A digit, a symbol or an apostrophe can reverse it, as in `public > 2030` and `can't share`.
+fn is_permission_phrase(text: &str) -> bool {
+    text.chars()
+        .all(|it| it.is_alphabetic() || " ,.!".contains(it))
+        && has_listed_word(PERMISSION_WORDS, text)
+        && has_only_listed_words(&format!("{PERMISSION_WORDS} {FILLER_WORDS}"), text)
 }
 
 fn is_negation(text: &str) -> bool {

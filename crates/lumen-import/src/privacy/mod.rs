@@ -20,15 +20,29 @@ use contacts::{has_telephone_label, is_labeled_number};
 pub use drop_list::DropList;
 pub use marks::ColumnRole;
 pub use phrases::{has_explicit_mark, has_private_mark};
-use positions::CoordinateSet;
+use positions::{CoordinateSet, is_position};
 
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
+const UNCLEAR_MARK: &str = ", which is no known permission";
 
-/// Describes the first of `cells` that makes their row private.
+/// Describes the first of `cells` that makes their row private, and a clear mark before an unclear one.
 pub fn find_row_mark<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str)>) -> Option<String> {
-    let mut cells = cells.into_iter().filter(|(_, text)| !text.is_empty());
-    let (name, text) = cells.find(|(name, text)| get_column_role(name).marks_row(text))?;
-    Some(format!("column {name:?} is {}", format_excerpt(text)))
+    let mut unclear_mark = None;
+    for (name, text) in cells.into_iter().filter(|(_, text)| !text.is_empty()) {
+        let role = get_column_role(name);
+        let describe_cell = || format!("column {name:?} is {}", format_excerpt(text));
+        if role.has_clear_mark(text) {
+            return Some(describe_cell());
+        } else if unclear_mark.is_none() && role.has_unclear_mark(text) {
+            unclear_mark = Some(describe_cell() + UNCLEAR_MARK);
+        }
+    }
+    unclear_mark
+}
+
+/// Whether the description `mark` is that of a flag without a clear answer.
+pub fn is_unclear_mark(mark: &str) -> bool {
+    mark.contains(UNCLEAR_MARK)
 }
 
 /// Whether `text`, such as a title, a footer or a comment, makes what it annotates private.
@@ -42,6 +56,10 @@ pub fn has_annotation_mark(text: &str) -> bool {
 pub fn is_marked_name(name: &str) -> bool {
     let role = get_column_role(name);
     role.is_private() && role != ColumnRole::Contact || has_private_mark(name)
+}
+
+fn has_coordinates(name: &str) -> bool {
+    is_coordinate_column(name) || matches!(name, "x" | "y" | "X" | "Y")
 }
 
 /// What the cells of one row have shown.
@@ -118,7 +136,7 @@ impl<'a> PrivacyFilter<'a> {
         self.hidden_columns.iter().any(|other| other == name)
     }
 
-    /// Returns whether the cell stays. A mark counts even if its column is dropped.
+    /// Returns whether the cell stays. A clear mark counts even if its column is dropped.
     pub fn filter_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let has_context = self.is_hidden(name) || findings.has_telephone_label;
         let (Value::Text(text), false) = (value, has_context) else {
@@ -140,12 +158,19 @@ impl<'a> PrivacyFilter<'a> {
     fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let is_hidden = self.is_hidden(name);
         let role = get_column_role(name);
-        if findings.mark.is_none() {
-            findings.mark = match value {
+        let is_named = self.drop_list.match_column(name);
+        if findings.mark.as_deref().is_none_or(is_unclear_mark) {
+            let mark = match value {
                 Value::Text(text) => find_row_mark([(name, text)]),
                 Value::Nested(json) => (role.has_marked_member(json, 0))
                     .then(|| format!("column {name:?} is {}", format_excerpt(json))),
             };
+            // Naming a column in `--drop-columns` says that it has values, and is no flag.
+            let is_ignored =
+                |mark: &String| is_unclear_mark(mark) && (findings.mark.is_some() || is_named);
+            if let Some(mark) = mark.filter(|mark| !is_ignored(mark)) {
+                findings.mark = Some(mark);
+            }
         }
         self.has_weather_column |= role == ColumnRole::Weather;
         if let (ColumnRole::Visibility, Value::Text(text)) = (role, value)
@@ -155,8 +180,7 @@ impl<'a> PrivacyFilter<'a> {
                 "column {name:?} is {code}, which can be a code for restricted access. If it is a distance, add its unit to the name"
             ));
         }
-        let mut is_dropped =
-            self.drop_list.match_column(name) || self.options.withheld_columns.contains(name);
+        let mut is_dropped = is_named || self.options.withheld_columns.contains(name);
         let is_private_column = is_hidden || role.is_private();
         let is_private = !is_dropped
             && match value {
@@ -172,7 +196,9 @@ impl<'a> PrivacyFilter<'a> {
             && (is_dropped || self.options.private_columns != Some(Inclusion::Include))
         {
             findings.private_coordinates.add_text(text);
-        } else if is_dropped {
+        } else if is_dropped
+            && (has_coordinates(name) || is_position(text) || matches!(value, Value::Nested(_)))
+        {
             findings.add_dropped_value(value);
         }
         let cell = is_private.then(|| (name.into(), is_private_column));
@@ -194,7 +220,7 @@ impl<'a> PrivacyFilter<'a> {
         };
         // Whoever keeps a latitude and drops its duplicate means to publish the position.
         let is_copy = findings.private_coordinates.is_repeated_in(text)
-            || findings.dropped_coordinates.is_repeated_in(text) && !is_coordinate_column(name);
+            || findings.dropped_coordinates.is_repeated_in(text) && !has_coordinates(name);
         if is_copy && findings.private_cells.iter().all(|cell| cell.0 != name) {
             findings.private_cells.push((name.into(), false));
         }
@@ -241,7 +267,14 @@ impl<'a> PrivacyFilter<'a> {
         let private_rows = format_count(self.private_rows.count, "private row");
         match self.options.private_rows {
             _ if self.private_rows.count == 0 => {}
-            Some(Inclusion::Drop) => notes.push(format!("Dropped: {private_rows}.")),
+            Some(Inclusion::Drop) => {
+                notes.push(format!("Dropped: {private_rows}."));
+                let mut examples = self.private_rows.descriptions.iter();
+                let example = examples.find(|it| is_unclear_mark(it));
+                notes.extend(example.map(|it| {
+                    format!("Check: {it}. If that column is no flag, name it in --drop-columns.")
+                }));
+            }
             Some(Inclusion::Include) => inclusions.push(private_rows),
             None => {
                 causes.extend(self.private_rows.descriptions.iter().cloned());

@@ -151,6 +151,25 @@ fn reused_option_withdraws_no_row_that_a_filter_hides() -> Result<()> {
 }
 
 #[test]
+fn flag_without_a_clear_answer_withdraws_no_record() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let create_table = |permission: &str| {
+        format!("occurrenceID,species,permission\n1,Heron,{permission}\n2,Stork,yes\n")
+    };
+    peer.assert_counts("a.csv", create_table("yes"), [2, 0]);
+    let command = "a.csv --replace --private-rows drop";
+    peer.assert_question(command, create_table("verbal"), "is no known permission");
+    peer.assert_counts(command, create_table("no (nest)"), [0, 1]);
+    let table = "species,permission\nSwan,verbal\nCoot,no\n";
+    peer.assert_counts(
+        "b.csv --private-rows drop --drop-columns permission",
+        table,
+        [1, 0],
+    );
+    Ok(())
+}
+
+#[test]
 fn replacement_withdraws_a_file_whose_rows_are_all_private() -> Result<()> {
     let mut peer = MemoryPeer::new()?;
     peer.assert_counts("a.csv", BIRDS, [3, 0]);

@@ -96,15 +96,21 @@ fn flag_makes_its_row_private_unless_it_is_a_known_permission() {
         May we publish this observation? & Yes & Not yet ~ not ok to publish & no & yes
         visit/publish & yes & no ~ visit-consent & yes & no ~ a.b.share & y & n ~ visit/publish (y/n) & y & n
         site/protected & no & yes ~ notes/sensitive & no & roost ~ visit/hide_location & 0 & 1
+        publish & ✅ & can't publish ~ consent & Yes, you may publish & I can’t agree ~ publish & tak & May 2030
+        publish & CC BY 4.0 & public > 2030 ~ publish & yes & May ~ publish or not & yes & no
+        confidential_text &  & x ~ private details &  & 1 ~ sensitive (see notes) &  & Y
         protected & no & yes (annex I) ~ published & 1998 & no, thesis ~ visibility & public & friends (3)
             | ~ --private-columns drop | error line 3 is marked private
             | --private-rows drop --private-columns drop | locations line 2"#;
     assert_files(create_file, cases);
     let cases = r#"{"species":"Eagle","embargo":{"until":"2030-09-01"}}
         {"species":"Eagle","sensitive":{"reason":{"kind":"nest"}}} ~ {"species":"Eagle","publish":{"value":false}}
+        {"species":"Eagle","sensitive":{"id":1,"text":"Yes"}}
             | --private-columns drop | error line 1 is marked private
         {"species":"Eagle","embargo":{"until":null},"publish":{"value":true}}
         species,bird-hide,nest-visible,date published\nEagle,yes,no,2020-01-31
+        species,observer (private),private_gridref,private_locality,site (confidential)\nEagle,Jo,SU123456,farm,farm
+        species,private_positional_accuracy,restricted_range,share,notes\nEagle,8,endemic,0.35,permission: farmer
         species,private_place_guess,Privat kommentar,secret site\nEagle,Ghent,at the barn,51°12' N
             | --private-columns drop | rows 1"#;
     assert_texts(cases);
@@ -123,6 +129,9 @@ fn cell_that_repeats_a_withheld_position_is_private() {
             | --drop-columns lat | error column "geometry"
             | --drop-columns lat --private-columns drop | payloads {"n":"1"}
             | --drop-columns geometry | payloads {"n":"1","lat":"51.123451"}
+        id,citation\nhttps://doi.org/10.15468/a,doi:10.15468/b
+            | --drop-columns citation --private-columns drop | payloads {"id":"https://doi.org/10.15468/a"}
+        lat,Y\n51.123451,51.123451 | --drop-columns lat --private-columns drop | payloads {"Y":"51.123451"}
         n,private_lat,lat\n1,51.123451,51.123452 | --private-columns drop | payloads {"n":"1","lat":"51.123452"}"#;
     assert_texts(cases);
 }

@@ -1,0 +1,16 @@
+# The stricter rules for flags and copied positions removed ordinary rows and cells
+
+**Found by** the tester of the import's fixes, a model, on real processes, before those fixes were released.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After the upgrade, the unchanged daily `--replace --private-rows drop` withdrew a whole dataset that had a column `observer (private)`, `private_gridref` or `share`. | Any text under any private name, and anything but a permission under a consent's name, had become a mark. | Any text marks a row only under a name about the row or its site. Under the name of a value, a yes or a date does. A fraction is no answer. |
+| The same with `permission` = `verbal`. | Failing closed is right for a publication, and wrong for a withdrawal: each is irreversible. | A mark is clear or unclear. An unclear one withholds its row, and `--replace` asks before it withdraws for it. `--drop-columns` says that such a column is no flag. |
+| Dropping a citation removed `datasetID`, and dropping `latitude` removed its duplicate `Y`. | The DOI prefix 10.15468 was a coordinate, and `X` and `Y` were no columns of coordinates. | A dropped cell counts only if its name or its whole text is a position. |
+| `can't publish`, `May 2030` and `public > 2030` were permissions. `private details` = 1 was no mark. | The `t` of `can't` is a word for true, and digits and symbols were ignored. | A phrase needs a word of permission, and has only letters. |
+
+A question only for migrated datasets was the first idea. But a column that is added later does the same without any upgrade.
+
+**Cost.** `X` and `Y` stay public if only `latitude` and `longitude` are dropped, as before; the preview shows them. A file with an unclear flag in a published row needs an edit before `--replace`.
+
+**Tests.** `flag_without_a_clear_answer_withdraws_no_record`, and new cases in `flag_makes_its_row_private_unless_it_is_a_known_permission` and `cell_that_repeats_a_withheld_position_is_private`.
