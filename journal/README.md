@@ -17,6 +17,9 @@ time, so its figures may be outdated. The [manual](../docs/architecture.md) desc
 | One controller paces all work by queuing delay. | [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |
 | The store is an own append-only log. | [store-log-format](store-log-format.md) |
 | An author withdraws a record by another record at the same address. | [retractions](retractions.md) |
+| A recovery names the lineages that it replaces, and no timeout decides that. | [replaced-lineages](replaced-lineages.md) |
+| Returning a record needs a quorum, as denying one does. | [confirmed-reads](confirmed-reads.md) |
+| An import withdraws only what it can prove to be its own. | [import-ownership](import-ownership.md) |
 | An import compares rows exactly within a dataset, and asks instead of guessing. | [import-datasets](import-datasets.md), [import-formats](import-formats.md) |
 | The unchanged peer runs in a seeded simulator, under a checker that shares no rule with it. | [simulation](simulation.md), [strict-checker](strict-checker.md) |
 
@@ -58,4 +61,4 @@ These entries describe mechanisms or figures that are **gone**.
 | Kind | Entries |
 |---|---|
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [retraction-fault-test](retraction-fault-test.md), [release-0.3.0-scripts-and-upgrades](release-0.3.0-scripts-and-upgrades.md), [release-0.3.0-check](release-0.3.0-check.md) |
-| Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [test-change-review-10](test-change-review-10.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
+| Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [test-change-review-10](test-change-review-10.md), [test-change-review-11](test-change-review-11.md), [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |

@@ -6,7 +6,7 @@
 
 **Cause.** None of them read the status. `leave` took every failure without a count for a disk fault. An unknown path has the code `not_found`.
 
-**Fix.** They name the pause. The API refuses a recovery on a paused peer, where `force` would abandon every other machine. `leave` blames the disk only if the status does. The client treats an unknown path as an invalid response, whose message advises a restart with the same release.
+**Fix.** They name the pause. The first fix also made the API refuse a recovery there. That broke programs for no gain, because a paused peer recovers nothing anyway. `leave` blames the disk only if the status does. The client treats an unknown path as an invalid response, whose message advises a restart with the same release.
 
 **Test.** `exit_codes_distinguish_error_usage_absence_and_pending`, `leave_of_an_empty_voter_without_a_quorum_does_not_blame_the_disk` and `missing_endpoint_is_no_missing_record`.
 

@@ -133,12 +133,6 @@ pub(super) async fn recover_ring(
     state: SharedState,
     Parameters(parameters): Parameters<RecoveryParameters>,
 ) -> Result<Json<RecoveryReport>, ApiError> {
-    // Every other machine would seem to be missing, and `force` would abandon them all.
-    if state.peer.get_status().is_paused {
-        let message =
-            "this peer is paused, so it reaches no other; run `lumen resume`, and try again";
-        return Err(ApiError::Unavailable(message.into()));
-    }
     let options = RecoveryOptions {
         is_dry_run: parameters.dry_run.unwrap_or(false),
         is_forced: parameters.force.unwrap_or(false),

@@ -10,7 +10,7 @@ use lumen_core::RING_LENGTH;
 use lumen_peer::ring_recovery::RecoveryReport;
 
 use super::context::{Context, Outcome};
-use super::coverage::describe_missing_quorum;
+use super::coverage::{PAUSE_MESSAGE, describe_missing_quorum};
 use super::format::{
     create_progress_bar, escape_control_characters, format_range, format_ring_share,
 };
@@ -32,6 +32,9 @@ pub(super) async fn run_command(
     arguments: RecoverArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
+    if client.get_status().await?.is_paused {
+        eprintln!("{PAUSE_MESSAGE}");
+    }
     let parameters = RecoveryParameters {
         dry_run: Some(arguments.dry_run),
         force: Some(arguments.force),
