@@ -107,6 +107,14 @@ plant_bug hit-without-quorum 'test complete_holder_that_lags_returns_no_withdraw
     lumen-peer/src/reads/record.rs 'record.retraction().is_none()' false
 plant_bug vote-for-vanished-record 'test record_that_is_withdrawn_during_a_scan_is_replaced' \
     lumen-peer/src/reads/scan.rs 'AddressRange::new(it, 1)' 'AddressRange::new(it, 0)'
+plant_bug known-target-refutes-nothing 'test listing_has_no_retraction_that_its_target_refutes' \
+    lumen-peer/src/reads/listing_step.rs 'scan.add_records(scan.last_id, next.records);' ''
+plant_bug offer-trusts-retraction 'test handoff_delivers_a_record_that_refutes_its_retraction' \
+    lumen-peer/src/replication/session/offers.rs 'selection.withdrawn.is_empty()' true
+plant_bug restore-after-recovery 'test recovered_minority_without_records_restores_no_retraction' \
+    lumen-peer/src/writes/restoration.rs 'Lineage::is_recovery' '|_: &Lineage| false'
+plant_bug address-in-several-snapshots 'test record_that_is_withdrawn_between_two_scans' \
+    lumen-peer/src/reads/listing_step.rs 'query.scope.first_id..=next.last_id' 'first_id..=next.last_id'
 plant_bug step-ends-inside-address 'test address_that_exceeds_a_step_has_no_withdrawn_record' \
     lumen-peer/src/reads/listing_step.rs 'scan.last_id < get_last_id(first_address)' 'scan.last_id = scan.last_id.max(get_last_id(first_address)); false'
 

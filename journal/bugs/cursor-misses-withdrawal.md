@@ -10,10 +10,11 @@ For a first run with 100,000 records, the cursor added 0.16 to 0.31 s to a devel
 
 **Rejected:**
 
-- Reading `FILE.next`: the next run overwrites it and can be interrupted too, and the Python client has none before `save`.
+- Reading only `FILE.next`: the next run overwrites it and can be interrupted too, and the Python client has none before `save`.
 - Committing `FILE.next` if its output exists: users move their outputs.
 - A second section in the cursor: the Python client would rewrite the whole file for each page.
 
-**Left:** a run that 0.3.0 left interrupted has no such file.
+A run that 0.3.0 left interrupted has no such file, but it has a whole `FILE.next` if its output appeared. So each run first copies the new IDs of a whole `FILE.next` to `FILE.unsaved`.
+A run that ended just before its output then causes the report of a withdrawal that its user does not need. A Python listing of 0.3.0 that ended before `save` has left no trace, so nothing can report its withdrawals.
 
 **Tests.** `cursor_reports_the_withdrawals_of_a_run_that_failed_after_its_output`, and `test_cursor_reports_the_withdrawals_of_a_listing_that_was_not_saved` for each pair of a Python listing and a later listing or export.

@@ -16,6 +16,8 @@ Beyond 256 scans or 16 MiB it is uncovered. Only a flood of retractions by other
 **Rejected:** cutting the page inside an address after the removal, which keeps `limit` exact. A record beyond the cut can be withdrawn before the next page, with a retraction below the cursor. Listing that retraction there would repeat it whenever the first page had it too.
 So a page with retractions can exceed `limit`, by the records of one address. A page without them is still cut.
 
-**Left:** an address that needs several responses is not one snapshot. A record there that is withdrawn between two of them can be missing together with its retraction. That takes over 100 retractions by other keys at its address.
+An address that needs several responses is not one snapshot: a record that was withdrawn between two of them was missing together with its retraction. That took over 100 retractions by other keys at its address.
+The reader now repeats the scan with the IDs that it has, until one response covers the whole address. That is one more step for such an address. Repeating the parts would not do, because each part can meet another quorum.
+While its holders differ by more IDs than one request can list, the address is uncovered.
 
 **Tests.** `retractions::whole_addresses` in the simulator.

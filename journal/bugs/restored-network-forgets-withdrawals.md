@@ -22,6 +22,6 @@ A plain record stream gets no trust, because a client signs every retraction in 
 
 **What remains.** A network that has a record takes the retractions in the unmatched form. They withdraw a target that it has or gets later, but any other target is `not_found`, and no cursor reports it.
 The import says so if one of 16 sampled targets is `not_found`. That also holds for a second backup file. A repeated restore is not affected: no record is sent until all withdrawals are on the peer's disk.
-A forged backup that is restored into an empty network can mark any ID as withdrawn. If its author submits that record later, reads and listings return it, but a cursor can report the withdrawal, and a holder that missed the write does not fetch it in rounds.
+The first version also trusted the empty quorums of a recovery, and kept a forged retraction beside its target: see [forged retractions](forged-backup-withdraws-live-records.md).
 
 **Tests.** `restored_network_keeps_the_withdrawals_of_its_backup_only` and `retractions_are_restored_only_while_a_quorum_confirms_an_empty_network`.

@@ -9,6 +9,6 @@
 **Fix.** An offered ID that a stored matched retraction names counts as stored, as it did after its transfer. The retraction has its target's timestamp, which the digest needs. The same holds for a handoff.
 An unmatched retraction may be by any key, so its target is still requested. Treating the ID as declined would also work, but would withhold the vote at its address.
 
-**Cost.** One look-up of the missing IDs' addresses per offer, and a read for each candidate. A catch-up has no offers unless its store is low on space. An offer names no author, so this trusts the matched form from other peers, as a read of an absent record does.
+**Cost.** One look-up of the missing IDs' addresses per offer, and a read for each candidate. A catch-up has no offers unless its store is low on space. An offer names no author, so the answer names the retraction's, and the sender [compares it](forged-backup-withdraws-live-records.md).
 
 **Test.** `round_requests_no_record_whose_matched_retraction_is_stored`.

@@ -81,17 +81,22 @@ def test_peer_withdraws_only_records_of_its_own_key(writer, reader, data_directo
 
 @pytest.mark.parametrize("next_method", ["list_records", "read_table", "command"])
 @pytest.mark.parametrize("method", ["list_records", "read_table"])
+@pytest.mark.parametrize("has_only_update_file", [False, True])
 def test_cursor_reports_the_withdrawals_of_a_listing_that_was_not_saved(
-    writer, data_directories, tmp_path, method, next_method
+    writer, data_directories, tmp_path, has_only_update_file, method, next_method
 ):
     key, path = AuthorKey.generate(), tmp_path / "cursor"
     withdrawn, kept = key.sign_record(b'{"n":1}'), key.sign_record(b'{"n":2}')
     writer.write_records([withdrawn, kept])
     interrupted = Cursor(path)
     list(getattr(writer, method)(author=key.author, cursor=interrupted))
-    interrupted.close()
-    with (tmp_path / "cursor.unsaved").open("ab") as file:
-        file.write(b"torn")
+    if has_only_update_file:
+        interrupted.save()
+        path.rename(tmp_path / "cursor.next")
+    else:
+        interrupted.close()
+        with (tmp_path / "cursor.unsaved").open("ab") as file:
+            file.write(b"torn")
     assert writer.write_record(key.sign_retraction(withdrawn)).status == "saved"
 
     def list_withdrawn_ids(name):

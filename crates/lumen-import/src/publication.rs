@@ -156,10 +156,12 @@ async fn restore_backup(
     if let Some((submitter, recorder)) = publisher {
         start_phase(submitter.progress, "Saving", file.summary.row_count as u64);
         recorder.start_publication(file, report, None, None).await?;
-        let note = withdrawals::restore_withdrawals(client, file).await?;
+        let retractions = block_in_place(|| withdrawals::FileRetractions::read_file(file))?;
+        let note = withdrawals::restore_withdrawals(client, file, &retractions).await?;
         summary.notes.extend(note.map(String::from));
         let batches = iter_batches(BufReader::new(file.entries.try_clone()?));
-        let submission = submitter.submit_batches(batches.map(|records| Ok(records?)));
+        let batches = batches.map(move |records| Ok(retractions.add_to_batch(records?)));
+        let submission = submitter.submit_batches(batches);
         submission.await.context(INCOMPLETE_IMPORT)?;
         submitter.update_report(&mut report, Vec::new()).await?;
     }

@@ -50,10 +50,11 @@ async fn resolve_withdrawn_losses(services: &Services) {
     if (services.store.list_candidates(lost_ids.iter().copied())).is_empty() {
         return;
     }
-    let find_withdrawn_ids = move |store: &Store| store.find_withdrawn_ids(&lost_ids);
+    let find_subjects = move |store: &Store| store.find_withdrawn_subjects(&lost_ids);
     // The next call repeats a failed read.
-    if let Ok(withdrawn) = services.run_store_job(find_withdrawn_ids).await {
-        voting.update_state(|state| withdrawn.into_keys().for_each(|id| state.record_return(id)));
+    if let Ok(withdrawn) = services.run_store_job(find_subjects).await {
+        let ids = withdrawn.iter().map(|subject| subject.0.prefix());
+        voting.update_state(|state| ids.for_each(|id| state.record_return(id)));
     }
 }
 

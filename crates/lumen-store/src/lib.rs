@@ -70,4 +70,4 @@ pub use scanner::{LogItem, parse_log_file};
 pub use scrub::{LogCursor, ScrubReport};
 pub use state_files::StateFiles;
 pub use store::{Origin, Replica, Store, StoreStatistics, WriteState};
-pub use withdrawal::RetractionSet;
+pub use withdrawal::{RetractionSet, TargetSubjects};

@@ -33,6 +33,25 @@ fn collect_proven_subjects<'a>(
     proofs.map(Record::subject).collect()
 }
 
+/// The subjects of records that are not retractions.
+pub struct TargetSubjects(foldhash::HashMap<RecordId, Subject>);
+
+impl<'a> FromIterator<&'a Record> for TargetSubjects {
+    fn from_iter<T: IntoIterator<Item = &'a Record>>(records: T) -> Self {
+        let targets = records.into_iter().filter(|it| it.retraction().is_none());
+        Self(targets.map(|it| (it.id(), it.subject())).collect())
+    }
+}
+
+impl TargetSubjects {
+    /// Whether `record` is a matched retraction whose target has another author or timestamp. Only a forged
+    /// backup has such a retraction.
+    pub fn refutes_retraction(&self, record: &Record) -> bool {
+        let subject = record.retraction().and_then(|it| self.0.get(&it.target));
+        !record.is_unmatched_retraction() && subject.is_some_and(|it| *it != record.subject())
+    }
+}
+
 /// Retractions by their subjects, one for each. A matched one is preferred.
 #[derive(Default)]
 pub struct RetractionSet(BTreeMap<Subject, Record>);
@@ -105,16 +124,15 @@ impl Store {
         Ok(records)
     }
 
-    /// Blocks. Those of `ids` that a stored matched retraction names, each with its timestamp.
-    pub fn find_withdrawn_ids(
+    /// Blocks. The subjects of the stored matched retractions of `ids`.
+    pub fn find_withdrawn_subjects(
         &self,
         ids: &BTreeSet<IdPrefix>,
-    ) -> Result<BTreeMap<IdPrefix, Timestamp>, StoreError> {
+    ) -> Result<BTreeSet<Subject>, StoreError> {
         let records = self.read_by_ids(self.list_candidates(ids.iter().copied()))?;
         let matched = records.iter().filter(|it| !it.is_unmatched_retraction());
-        let targets =
-            matched.filter_map(|it| Some((it.retraction()?.target.prefix(), it.timestamp())));
-        Ok(targets.filter(|(id, _)| ids.contains(id)).collect())
+        let subjects = (matched.filter(|it| it.retraction().is_some())).map(Record::subject);
+        Ok(subjects.filter(|it| ids.contains(&it.0.prefix())).collect())
     }
 
     /// The IDs of the entries that may be retractions of `ids`.
@@ -133,15 +151,27 @@ impl Store {
         &self,
         records: &[VerifiedRecord],
     ) -> Result<Vec<Option<Record>>, StoreError> {
+        Ok(self.compare_with_retractions(records)?.0)
+    }
+
+    /// Blocks. Like [`Self::find_retractions`], and also returns the stored retractions that `records` refute.
+    pub(crate) fn compare_with_retractions(
+        &self,
+        records: &[VerifiedRecord],
+    ) -> Result<(Vec<Option<Record>>, Vec<Record>), StoreError> {
         let targets = records.iter().filter(|it| it.retraction().is_none());
         if targets.clone().next().is_none() {
-            return Ok(vec![None; records.len()]);
+            return Ok((vec![None; records.len()], Vec::new()));
         }
-        let stored = self.read_by_ids(self.list_candidates(targets.map(|it| it.id().prefix())))?;
+        let mut stored =
+            self.read_by_ids(self.list_candidates(targets.map(|it| it.id().prefix())))?;
         let set = RetractionSet::from_iter(stored.iter().chain(records.iter().map(|it| &**it)));
-        Ok(Vec::from_iter(
-            records.iter().map(|it| set.find_retraction(it).cloned()),
-        ))
+        if !stored.is_empty() {
+            let subjects = TargetSubjects::from_iter(records.iter().map(|it| &**it));
+            stored.retain(|it| subjects.refutes_retraction(it));
+        }
+        let retractions = records.iter().map(|it| set.find_retraction(it).cloned());
+        Ok((retractions.collect(), stored))
     }
 
     /// Blocks. Converts each retraction among `records` to its unmatched form, unless its target is among
@@ -177,7 +207,8 @@ impl Store {
     }
 
     /// Blocks until durable. `records` are indexed retractions, and targets that an append has dropped. For
-    /// their subjects, stores the matched form of each retraction that has a match, and removes the targets.
+    /// their subjects, stores the matched form of each retraction that has a match, and removes the targets
+    /// and the retractions that they refute.
     pub(crate) fn apply_retractions(&self, mut records: Vec<Record>) -> Result<(), StoreError> {
         if records.is_empty() {
             return Ok(());
@@ -185,6 +216,9 @@ impl Store {
         let target_ids = BTreeSet::from_iter(records.iter().map(|it| it.subject().0.prefix()));
         let known_ids = records.iter().map(|it| it.id().prefix()).collect();
         records.extend(self.read_related_records(Vec::from_iter(target_ids), &known_ids)?);
+        let target_subjects = TargetSubjects::from_iter(&records);
+        let refuted =
+            Vec::from_iter(records.extract_if(.., |it| target_subjects.refutes_retraction(it)));
         let subjects = collect_proven_subjects(&records);
         let (mut retractions, mut targets): (Vec<_>, Vec<_>) =
             (records.into_iter()).partition(|it| it.retraction().is_some());
@@ -192,7 +226,8 @@ impl Store {
         let withdrawn_subjects =
             foldhash::HashSet::from_iter(retractions.iter().map(Record::subject));
         targets.retain(|it| withdrawn_subjects.contains(&it.subject()));
-        let ids = BTreeSet::from_iter(targets.iter().map(|it| it.id().prefix())).into_iter();
+        let removed = targets.iter().chain(&refuted);
+        let ids = BTreeSet::from_iter(removed.map(|it| it.id().prefix())).into_iter();
         let (own_ids, ids): (Vec<_>, Vec<_>) =
             (ids.filter(|id| self.contains_record(id))).partition(|id| self.is_own_record(id));
         self.store_matched_forms(&retractions)?;

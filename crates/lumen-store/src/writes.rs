@@ -146,8 +146,8 @@ impl Store {
         let (id_guard, mut first_flags) = self.id_locks.lock_ids(&ids);
         let ids = &ids[..records.len()];
         let absent_flags = self.find_absent_ids(ids);
-        let mut withdrawal_records = Vec::new();
-        for (index, retraction) in self.find_retractions(records)?.into_iter().enumerate() {
+        let (retractions, mut withdrawal_records) = self.compare_with_retractions(records)?;
+        for (index, retraction) in retractions.into_iter().enumerate() {
             first_flags[index] &= retraction.is_none();
             if retraction.is_some() || records[index].retraction().is_some() {
                 withdrawal_records.push(Record::clone(&records[index]));

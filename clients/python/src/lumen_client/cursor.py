@@ -69,6 +69,8 @@ class Cursor:
             self._selection_fields = selection.build_cursor_fields()
             self._saved_ids = self._read_ids()
             with self._open_unsaved_file() as file:
+                if prefixes := sorted(self._read_interrupted_update() - file.read_ids()):
+                    file.append_ids(prefixes)
                 self._unsaved_ids = file.read_ids()
             return self._saved_ids
         except BaseException:
@@ -181,9 +183,20 @@ class Cursor:
             start_index = end_index + (old_ids[end_index] == new_id)
         yield old_ids.get_range(start_index, len(old_ids))
 
-    def _read_ids(self) -> IdList:
+    def _read_interrupted_update(self) -> set[bytes]:
+        """Returns the new IDs of a whole update, which release 0.3.0 has noted nowhere else."""
         try:
-            file = self.path.open("rb")
+            ids = self._read_file(self._update_path)
+        except LumenError:
+            return set()
+        return {it for it in map(ids.__getitem__, range(len(ids))) if it not in self._saved_ids}
+
+    def _read_ids(self) -> IdList:
+        return self._read_file(self.path)
+
+    def _read_file(self, path: Path) -> IdList:
+        try:
+            file = path.open("rb")
         except FileNotFoundError:
             return IdList(b"")
         with file:

@@ -6,6 +6,7 @@
 //! A retraction has its target's address, so a step has only whole addresses.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, PeerId, VerifiedRe
 use lumen_net::{MAX_BATCH_BYTES, Priority};
 use lumen_query::MissingCounts;
 use lumen_quorum::{Ballot, KnownHistories, Rule};
-use lumen_store::RetractionSet;
+use lumen_store::{RetractionSet, TargetSubjects};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
@@ -92,6 +93,9 @@ pub(super) async fn list_step_records(
                 undecided_ranges.extend(undecided);
             }
         }
+        let adding = add_known_targets(reads, range, step_query, &mut scan, step_count);
+        undecided_ranges.extend(Box::pin(adding).await);
+        unmatch_refuted_retractions(&mut scan.records);
         replace_withdrawn_records(&mut scan.records);
         scan.records.retain(|record| {
             let id = record.id().prefix();
@@ -140,7 +144,48 @@ fn list_partly_known_addresses(
     records.map(|record| record.address()).collect()
 }
 
+/// Adds the known targets of the matched retractions in `scan`, if a store still has them. No store has sent
+/// them, and one may refute its retraction. Returns the ranges without a quorum.
+async fn add_known_targets(
+    reads: &Reads,
+    range: &StepRange,
+    mut query: StepQuery<'_>,
+    scan: &mut Scan,
+    step_count: usize,
+) -> Vec<AddressRange> {
+    let matched = (scan.records.iter()).filter(|it| !it.is_unmatched_retraction());
+    let target_ids = matched.filter_map(|it| Some(it.retraction()?.target.prefix()));
+    let target_ids =
+        BTreeSet::from_iter(target_ids.filter(|id| query.known_ids.binary_search(id).is_ok()));
+    let Some(&last_id) = target_ids.last() else {
+        return Vec::new();
+    };
+    query.scope.last_id = get_last_id(last_id.address());
+    let mut known_ids = query.scope.select_ids(query.known_ids).to_vec();
+    known_ids.extend(scan.records.iter().map(|it| it.id().prefix()));
+    known_ids.retain(|id| !target_ids.contains(id));
+    known_ids.sort_unstable();
+    known_ids.dedup();
+    let mut query = StepQuery {
+        known_ids: &known_ids,
+        ..query
+    };
+    let (mut undecided_ranges, mut next_id) = (Vec::new(), target_ids.first());
+    while let Some(&first_id) = next_id {
+        query.scope.first_id = first_id;
+        let (mut next, undecided) = run_step(reads, range.holders(), query, step_count).await;
+        (next.records).retain(|it| target_ids.contains(&it.id().prefix()));
+        scan.add_records(scan.last_id, next.records);
+        undecided_ranges.extend(undecided);
+        next_id = (target_ids.range((Bound::Excluded(next.last_id), Bound::Unbounded))).next();
+    }
+    undecided_ranges
+}
+
 /// Like [`run_step`], for all records at `address`, the known ones included.
+///
+/// A withdrawal between two scans can hide the record from one and its retraction from the other. So the last
+/// scan covers the whole address, and transfers only what the earlier ones lack.
 async fn scan_address(
     reads: &Reads,
     range: &StepRange,
@@ -148,27 +193,33 @@ async fn scan_address(
     address: Address,
     step_count: usize,
 ) -> (Scan, Vec<AddressRange>) {
-    let last_id = get_last_id(address);
-    (query.scope.first_id, query.scope.last_id) = (get_first_id(address), last_id);
+    let (first_id, last_id) = (get_first_id(address), get_last_id(address));
+    (query.scope.first_id, query.scope.last_id) = (first_id, last_id);
     (query.known_ids, query.max_record_count) = (&[], usize::MAX);
     query.lists_incomplete_records = true;
     let (mut scan, mut undecided) = run_step(reads, range.holders(), query, step_count).await;
+    let mut scanned_ids = first_id..=std::mem::replace(&mut scan.last_id, last_id);
     for _ in 1..MAX_ADDRESS_SCAN_COUNT {
-        if scan.last_id == last_id
+        if scanned_ids == (first_id..=last_id)
             || !undecided.is_empty()
             || count_bytes(&scan.records) > MAX_ADDRESS_BYTES
         {
             break;
         }
-        query.scope.first_id = IdPrefix::from_u128(scan.last_id.to_u128() + 1);
-        let mut next;
-        (next, undecided) = run_step(reads, range.holders(), query, step_count).await;
-        scan.last_id = next.last_id;
-        scan.records.append(&mut next.records);
+        query.scope.first_id = match *scanned_ids.end() {
+            end_id if end_id == last_id => first_id,
+            end_id => IdPrefix::from_u128(end_id.to_u128() + 1),
+        };
+        let known_ids = &Vec::from_iter(scan.records.iter().map(|it| it.id().prefix()));
+        let next_query = StepQuery { known_ids, ..query };
+        let next;
+        (next, undecided) = run_step(reads, range.holders(), next_query, step_count).await;
+        scanned_ids = query.scope.first_id..=next.last_id;
+        scan.add_records(last_id, next.records);
         scan.missing_values.add_listed_records(next.missing_values);
     }
-    if scan.last_id < last_id {
-        (scan.last_id, undecided) = (last_id, vec![AddressRange::new(address, 1)]);
+    if scanned_ids != (first_id..=last_id) {
+        undecided = vec![AddressRange::new(address, 1)];
     }
     (scan, undecided)
 }
@@ -372,6 +423,21 @@ async fn scan_complete_holder(
         reads.slow_holders.insert(holders[0].peer_id());
     }
     Some((peer_id, page))
+}
+
+/// Gives the unmatched form to each retraction that its target refutes, which its store has not met yet.
+fn unmatch_refuted_retractions(records: &mut Vec<VerifiedRecord>) {
+    if records.iter().any(|it| it.retraction().is_some()) {
+        let subjects = TargetSubjects::from_iter(records.iter().map(|it| &**it));
+        for record in records
+            .iter_mut()
+            .filter(|it| subjects.refutes_retraction(it))
+        {
+            *record = record.to_unmatched_form();
+        }
+        records.sort_by_key(|record| record.id());
+        records.dedup_by_key(|record| record.id());
+    }
 }
 
 /// Replaces each withdrawn record with its matched retractions, which no store may have derived yet.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{Address, AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_core::{Address, AddressRange, Chunk, IdPrefix, Subject, Timestamp};
 use lumen_quorum::{Ballot, KnownHistories};
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,9 @@ pub struct OfferSelection {
     pub requested: Bitmap,
     /// The records that the receiver lacks, but has no room for or no longer covers.
     pub declined: Bitmap,
+    /// The subjects of the receiver's matched retractions of the other records. A record with none of
+    /// these subjects refutes them, and counts as requested.
+    pub withdrawn: Vec<Subject>,
 }
 
 /// One bit per offered record, least significant first. Omitted bytes are 0.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lumen_core::{AddressRange, RETRACTION_BYTES};
+use lumen_quorum::{HistoryMap, Lineage};
 use lumen_store::Store;
 
 use super::submission::{RetractionProof, submit_records};
@@ -18,7 +19,9 @@ const PAGE_RECORD_COUNT: usize = 10_000;
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
     /// Nothing was stored.
-    #[error("the network has records, so it takes a retraction's author only from its target")]
+    #[error(
+        "the network has records or has had a recovery, so it takes a retraction's author only from its target"
+    )]
     NetworkHasRecords,
     /// Nothing was stored.
     #[error(
@@ -60,6 +63,15 @@ pub(crate) async fn restore_retractions(
             Some(cursor) => query.cursor = cursor,
             None => break,
         }
+    }
+    // The quorums of a recovery know nothing of the records that it has abandoned, as beyond a partition.
+    let voting = &writes.services.voting;
+    let histories = voting.refresh_histories(&[AddressRange::FULL]).await;
+    let has_recovery = |histories: &HistoryMap| {
+        (histories.iter()).any(|(_, history)| history.branches().keys().any(Lineage::is_recovery))
+    };
+    if has_recovery(&histories) || has_recovery(voting.get_ledger().histories()) {
+        return Err(RestoreError::NetworkHasRecords);
     }
     Ok(submit_records(writes, records, timeout, RetractionProof::Backup).await?)
 }

@@ -57,7 +57,48 @@ pub(crate) async fn write_records(
     records: Vec<Bytes>,
     timeout: WriteTimeout,
 ) -> Result<Vec<PeerWriteResult>, WriteError> {
-    submit_records(writes, records, timeout, RetractionProof::Store).await
+    let started_at = Instant::now();
+    let results = submit_records(writes, records, timeout, RetractionProof::Store).await?;
+    let refused = results.iter().filter(|it| it.status == WITHDRAWN_STATUS);
+    let refused_ids = Vec::from_iter(refused.map(|result| result.id));
+    if !refused_ids.is_empty() {
+        let timeout = WriteTimeout {
+            total: timeout.total.saturating_sub(started_at.elapsed()),
+            without_quorum: timeout.without_quorum.saturating_sub(started_at.elapsed()),
+        };
+        // Otherwise a handoff or a round delivers them.
+        if let Err(error) = Box::pin(save_derived_retractions(writes, refused_ids, timeout)).await {
+            tracing::debug!(%error, "the retractions of refused records were not saved");
+        }
+    }
+    Ok(results)
+}
+
+/// Saves the matched forms that this store has derived from the refused records with `target_ids`. Their
+/// holders may have only the unmatched forms, and would answer `not_found`.
+async fn save_derived_retractions(
+    writes: &Arc<Writes>,
+    target_ids: Vec<RecordId>,
+    timeout: WriteTimeout,
+) -> Result<(), WriteError> {
+    let read_derived = move |store: &lumen_store::Store| {
+        let mut derived = Vec::new();
+        for id in &target_ids {
+            let retractions = store.read_retractions(id)?.into_iter();
+            derived.extend(retractions.filter(|it| {
+                let id = it.id().prefix();
+                !it.is_unmatched_retraction()
+                    && store.contains_record(&id.to_other_form())
+                    && !store.was_write_saved(&id)
+            }));
+        }
+        Ok::<_, StoreError>(Vec::from_iter(derived.iter().map(|it| it.bytes().clone())))
+    };
+    let derived = writes.services.run_store_job(read_derived).await?;
+    if !derived.is_empty() {
+        submit_records(writes, derived, timeout, RetractionProof::Store).await?;
+    }
+    Ok(())
 }
 
 /// What shows that a submitted retraction is by its target's author.

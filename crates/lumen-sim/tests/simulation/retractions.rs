@@ -1,6 +1,7 @@
 //! Withdrawn records: their reads, listings and writes, and the peers that missed the retraction.
 
 mod confirmation;
+mod forged_backups;
 mod full_stores;
 mod outside_slice;
 mod recovery;

@@ -120,3 +120,32 @@ fn reserve_outlasts_its_use_on_a_disk_that_cannot_allocate_all_free_space() {
     }
     assert!(get_reserve_bytes(&disk) > initial_bytes - 12_000);
 }
+
+#[test]
+#[should_panic(expected = "the directory exceeds the quota")]
+fn known_issue_withdrawal_of_short_records_exceeds_the_quota() {
+    let disk = SimulatedDisk::new(0);
+    let options = StoreOptions {
+        quota_bytes: QUOTA_BYTES,
+        ..StoreOptions::default()
+    };
+    let store = Store::open(disk.mount(), options).unwrap();
+    let records = (0..).map(|timestamp_us| create_record(timestamp_us, b""));
+    let records = Vec::from_iter(records.take_while(|record| {
+        (store.append_records(std::slice::from_ref(record), Origin::Own)).is_ok()
+    }));
+    let sign_correction = |record: &VerifiedRecord| {
+        let (target, successor) = (record.id(), Some(records[0].id()));
+        let key = SecretKey::from_bytes([1; 32]);
+        VerifiedRecord::sign_retraction(&key, record.timestamp(), Retraction { target, successor })
+    };
+    for part in records.chunks(200) {
+        let retractions = Vec::from_iter(part.iter().map(sign_correction));
+        store.append_records(&retractions, Origin::Own).unwrap();
+        let receipt = (collect_ids(&retractions), create_replicas(1));
+        store.mark_saved(&[receipt], Timestamp(1)).unwrap();
+    }
+    finish_maintenance(&store, &disk, || {});
+    let byte_count = disk.get_used_bytes();
+    assert!(byte_count <= QUOTA_BYTES, "the directory exceeds the quota");
+}

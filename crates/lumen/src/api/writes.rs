@@ -161,9 +161,9 @@ pub(super) async fn write_batch(
 impl From<writes::RestoreError> for ApiError {
     fn from(error: writes::RestoreError) -> Self {
         match error {
-            writes::RestoreError::NetworkHasRecords => {
-                Self::Forbidden("`restore` is only for a network without records")
-            }
+            writes::RestoreError::NetworkHasRecords => Self::Forbidden(
+                "`restore` is only for a network that has had no record and no recovery",
+            ),
             writes::RestoreError::Unavailable => Self::Unavailable(error.to_string()),
             writes::RestoreError::Write(error) => error.into(),
         }

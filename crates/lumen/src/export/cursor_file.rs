@@ -62,18 +62,40 @@ impl CursorFile {
             Ok(file) => verify_file(file, selection).map(Some),
         }
         .with_context(|| format!("cannot use {} as --cursor", cursor.path.display()))?;
+        cursor.add_ids_of_interrupted_update()?;
         Ok(cursor)
+    }
+
+    /// The run that has left a whole update may have written its output. That of release 0.3.0 has noted
+    /// its IDs nowhere else.
+    fn add_ids_of_interrupted_update(&mut self) -> anyhow::Result<()> {
+        let Ok((offset, id_count)) = verify_file(self.update_file.try_clone()?, &self.selection)
+        else {
+            return Ok(());
+        };
+        let mut file = self.update_file.try_clone()?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut saved_ids = self.read_ids()?.peekable();
+        let mut ids = Vec::new();
+        for id in read_id_list(file, id_count) {
+            let id = id?;
+            while saved_ids
+                .next_if(|it| matches!(it, Ok(saved) if *saved < id))
+                .is_some()
+            {}
+            if !matches!(saved_ids.peek(), Some(Ok(saved)) if *saved == id) {
+                ids.push(id);
+            }
+        }
+        Ok(self.unsaved_ids.add_earlier_ids(ids)?)
     }
 
     /// The IDs, in ascending order.
     pub fn read_ids(&self) -> io::Result<impl Iterator<Item = io::Result<IdPrefix>> + use<>> {
         let open_reader = |(offset, id_count)| {
-            let mut reader = BufReader::with_capacity(BUFFER_BYTES, File::open(&self.path)?);
-            reader.seek(SeekFrom::Start(offset))?;
-            io::Result::Ok((0..id_count).map(move |_| {
-                let mut id = IdPrefix([0; _]);
-                reader.read_exact(&mut id.0).map(|()| id)
-            }))
+            let mut file = File::open(&self.path)?;
+            file.seek(SeekFrom::Start(offset))?;
+            io::Result::Ok(read_id_list(file, id_count))
         };
         Ok(self
             .id_extent
@@ -140,6 +162,15 @@ impl Write for HashingWriter<'_> {
     }
 }
 
+/// The `id_count` IDs at the position of `file`.
+fn read_id_list(file: File, id_count: u64) -> impl Iterator<Item = io::Result<IdPrefix>> {
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, file);
+    (0..id_count).map(move |_| {
+        let mut id = IdPrefix([0; _]);
+        reader.read_exact(&mut id.0).map(|()| id)
+    })
+}
+
 /// Fails unless `file` is empty or an interrupted update, which a power failure can leave zeroed.
 fn verify_update_file(file: &File) -> anyhow::Result<()> {
     let mut prefix = Vec::new();
@@ -156,6 +187,7 @@ fn verify_update_file(file: &File) -> anyhow::Result<()> {
 fn verify_file(file: File, selection: &ExportSelection) -> anyhow::Result<(u64, u64)> {
     let content_bytes = file.metadata()?.len().saturating_sub(CHECKSUM_BYTES);
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, file);
+    reader.rewind()?;
     let mut lines = [Vec::new(), Vec::new()];
     for line in &mut lines {
         (&mut reader)
@@ -211,6 +243,10 @@ mod tests {
         assert_eq!(update_cursor(&path, &[2, 4, 9], true)?, [2, 4, 9]);
         assert_eq!(update_cursor(&path, &[7], false)?, [2, 4, 9]);
         assert_eq!(update_cursor(&path, &[1, 4, 5], true)?, [1, 2, 4, 5, 9]);
+        let cursor = CursorFile::open(&path, &ExportSelection::default())?;
+        assert_eq!(cursor.unsaved_ids.earlier_ids(), [IdPrefix::from_u128(7)]);
+        drop(cursor);
+        assert_eq!(update_cursor(&path, &[7], true)?, [1, 2, 4, 5, 7, 9]);
         assert_eq!(std::fs::read_dir(&directory)?.count(), 1);
         Ok(())
     }

@@ -61,6 +61,16 @@ impl UnsavedIds {
         &self.earlier_ids
     }
 
+    /// Durably adds `ids` of an earlier run. Call it before [`Self::append_ids`].
+    pub fn add_earlier_ids(&mut self, ids: Vec<IdPrefix>) -> io::Result<()> {
+        self.append_ids(ids.iter().copied().map(Ok))?;
+        self.earlier_bytes = self.file.metadata()?.len();
+        self.earlier_ids.extend(ids);
+        self.earlier_ids.sort_unstable();
+        self.earlier_ids.dedup();
+        Ok(())
+    }
+
     /// Durably adds `ids`. Call it before their records appear in an output.
     pub fn append_ids(&self, ids: impl Iterator<Item = io::Result<IdPrefix>>) -> io::Result<()> {
         let mut output = BufWriter::new(&self.file);

@@ -286,3 +286,33 @@ async fn restored_network_keeps_the_withdrawals_of_its_backup_only() -> Result<(
     assert!(output.contains("had records before"), "{output}");
     Ok(())
 }
+
+#[tokio::test]
+async fn restore_refuses_a_record_that_a_later_part_of_its_file_withdraws() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
+    let record = sign_record(1, 5, b"nest");
+    let retraction = Retraction {
+        target: compute_id(&record),
+        successor: None,
+    };
+    let retraction =
+        VerifiedRecord::sign_retraction(&create_author_key(1), Timestamp(5), retraction);
+    // The retraction is many batches after its target.
+    let mut stream = Vec::new();
+    append_to_record_stream(&mut stream, &record);
+    for timestamp_us in 0..400 {
+        append_to_record_stream(&mut stream, &sign_record(2, timestamp_us, &[b'x'; 30_000]));
+    }
+    append_to_record_stream(&mut stream, retraction.bytes());
+    let path = directory.path().join("two.records");
+    std::fs::write(&path, stream)?;
+    let output = cluster.build_command(0, &["import"]).arg(&path).output()?;
+    let text = String::from_utf8(output.stdout)? + &String::from_utf8(output.stderr)?;
+    assert!(text.contains("has withdrawn them: 1 record"), "{text}");
+    let result = cluster.get_client(0).read_record(compute_id(&record)).await;
+    assert!(
+        matches!(result, Err(ClientError::Withdrawn(_))),
+        "{result:?}"
+    );
+    Ok(())
+}

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, Subject};
 use lumen_store::{REPLICA_OVERHEAD_BYTES, Store, StoreError};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -128,38 +128,72 @@ fn create_selection(
     offer: &Offer,
     requested_ids: &BTreeSet<IdPrefix>,
     declined: Bitmap,
+    withdrawn: &BTreeSet<Subject>,
 ) -> OfferSelection {
     let mut requested = Bitmap::default();
     (0..offer.len())
         .filter(|&index| requested_ids.contains(&offer[index].0))
         .for_each(|index| requested.insert(index));
+    let mut withdrawn = Vec::from_iter(withdrawn.iter().copied());
+    if !withdrawn.is_empty() {
+        let offered_ids = collect_ids(offer);
+        withdrawn.retain(|subject| offered_ids.contains(&subject.0.prefix()));
+    }
     OfferSelection {
         requested,
         declined,
+        withdrawn,
     }
 }
 
-/// Removes from `ids`, and returns, the records whose matched retractions the disk returns. An append would
-/// drop them, and count them as stored.
+fn collect_ids(offer: &Offer) -> BTreeSet<IdPrefix> {
+    offer.iter().map(|(id, _)| *id).collect()
+}
+
+/// Runs on the sender of an offer. The IDs of its records that refute the `withdrawn` of `selection`.
+pub(super) async fn find_refuting_ids(
+    replication: &Replication,
+    selection: &OfferSelection,
+) -> Result<BTreeSet<IdPrefix>, StoreError> {
+    if selection.withdrawn.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let subjects = BTreeSet::from_iter(selection.withdrawn.iter().copied());
+    let ids = Vec::from_iter(subjects.iter().map(|subject| subject.0.prefix()));
+    let read_records = move |store: &Store| store.read_available_records(ids);
+    let records = replication.services.run_store_job(read_records).await?;
+    let refuting = records
+        .iter()
+        .filter(|it| !subjects.contains(&it.subject()));
+    Ok(refuting.map(|record| record.id().prefix()).collect())
+}
+
+/// Removes from `ids` the records whose matched retractions the disk returns, and returns their subjects.
+/// An append would drop those records, and count them as stored.
 async fn take_withdrawn_ids(
     replication: &Replication,
     ids: &mut BTreeSet<IdPrefix>,
-) -> BTreeMap<IdPrefix, Timestamp> {
+) -> BTreeSet<Subject> {
     let services = &replication.services;
     if (services.store.list_candidates(ids.iter().copied())).is_empty() {
-        return BTreeMap::new();
+        return BTreeSet::new();
     }
     let job_ids = ids.clone();
-    let job = move |store: &Store| store.find_withdrawn_ids(&job_ids);
+    let job = move |store: &Store| store.find_withdrawn_subjects(&job_ids);
     // After a failed read, the records are requested.
     let withdrawn = services.run_store_job(job).await.unwrap_or_default();
-    ids.retain(|id| !withdrawn.contains_key(id));
+    for subject in &withdrawn {
+        ids.remove(&subject.0.prefix());
+    }
     withdrawn
 }
 
 /// The offered records of which the disk returns neither an intact copy nor a matched retraction. The answer to a handoff confirms
-/// the others, and its sender may then delete them.
-async fn find_unverified_ids(replication: &Replication, offers: &[Offer]) -> BTreeSet<IdPrefix> {
+/// the others, and its sender may then delete them. Also returns the subjects of those retractions.
+async fn find_unverified_ids(
+    replication: &Replication,
+    offers: &[Offer],
+) -> (BTreeSet<IdPrefix>, BTreeSet<Subject>) {
     let store = &replication.services.store;
     let ids = offers.iter().flatten().map(|(id, _)| *id);
     let (indexed_ids, mut unverified_ids): (Vec<_>, _) =
@@ -172,29 +206,35 @@ async fn find_unverified_ids(replication: &Replication, offers: &[Offer]) -> BTr
         unverified_ids.extend(indexed_ids.iter().filter(|id| !intact_ids.contains(id)));
     }
     let mut unverified_ids = BTreeSet::from_iter(unverified_ids);
-    take_withdrawn_ids(replication, &mut unverified_ids).await;
-    unverified_ids
+    let withdrawn = take_withdrawn_ids(replication, &mut unverified_ids).await;
+    (unverified_ids, withdrawn)
 }
 
-/// The next offers, each with the IDs that this side lacks. Empty once `receiver` is closed.
+/// The next offers, each with the IDs that this side lacks, and the subjects that it has withdrawn.
+/// Empty once `receiver` is closed.
 async fn receive_offers(
     session: &Session,
     receiver: &mut mpsc::Receiver<Offer>,
-) -> Vec<(BTreeSet<IdPrefix>, Offer)> {
-    let collect_ids = |offer: &Offer| BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
+) -> Vec<(BTreeSet<IdPrefix>, BTreeSet<Subject>, Offer)> {
     if session.purpose == Purpose::Handoff {
         let mut offers = Vec::new();
         receiver.recv_many(&mut offers, MAX_UNANSWERED_OFFERS).await;
-        let missing_ids = find_unverified_ids(&session.replication, &offers).await;
-        let add_missing_ids = |offer| (&collect_ids(&offer) & &missing_ids, offer);
+        let (missing_ids, withdrawn) = find_unverified_ids(&session.replication, &offers).await;
+        let add_missing_ids = |offer| {
+            (
+                &collect_ids(&offer) & &missing_ids,
+                withdrawn.clone(),
+                offer,
+            )
+        };
         return offers.into_iter().map(add_missing_ids).collect();
     }
     let Some(offer) = receiver.recv().await else {
         return Vec::new();
     };
     let mut missing_ids = collect_ids(&offer);
-    remove_stored_ids(session, &mut missing_ids).await;
-    vec![(missing_ids, offer)]
+    let withdrawn = remove_stored_ids(session, &mut missing_ids).await;
+    vec![(missing_ids, withdrawn, offer)]
 }
 
 /// Answers the offer of a handoff's probe.
@@ -206,10 +246,16 @@ pub(in crate::replication) async fn answer_probe(
         PROBE_VERIFICATION_TIMEOUT,
         find_unverified_ids(replication, std::slice::from_ref(offer)),
     );
-    let Ok(mut missing_ids) = verification.await else {
-        // A requested record makes the sender repeat the offer in a round, which waits longer.
-        let ids = offer.iter().map(|(id, _)| *id).collect();
-        return create_selection(offer, &ids, Bitmap::default());
+    let verified = verification.await.ok();
+    let Some((mut missing_ids, withdrawn)) = verified.filter(|it| it.1.is_empty()) else {
+        // A requested record makes the sender repeat the offer in a round, which waits longer, and whose
+        // selection has the room for subjects.
+        return create_selection(
+            offer,
+            &collect_ids(offer),
+            Bitmap::default(),
+            &BTreeSet::new(),
+        );
     };
     let declined = decline_records(
         replication,
@@ -218,7 +264,7 @@ pub(in crate::replication) async fn answer_probe(
         Purpose::Handoff,
         &mut missing_ids,
     );
-    create_selection(offer, &missing_ids, declined)
+    create_selection(offer, &missing_ids, declined, &withdrawn)
 }
 
 /// Answers offers until `offers` closes, then waits until the records that were received, or left
@@ -237,7 +283,7 @@ pub(super) async fn answer_offers(
         if received_offers.is_empty() {
             received_offers.extend(receive_offers(session, &mut offers).await);
         }
-        let Some((mut missing_ids, offer)) = received_offers.pop_front() else {
+        let Some((mut missing_ids, mut withdrawn, offer)) = received_offers.pop_front() else {
             break;
         };
         if session.purpose == Purpose::Gossip
@@ -245,7 +291,7 @@ pub(super) async fn answer_offers(
             && Instant::now() < grace_end
         {
             sleep_until(grace_end).await;
-            remove_stored_ids(session, &mut missing_ids).await;
+            withdrawn.extend(remove_stored_ids(session, &mut missing_ids).await);
         }
         if deferred_ids.len() >= MAX_CLAIM_COUNT {
             remove_stored_ids(session, &mut deferred_ids).await;
@@ -287,7 +333,7 @@ pub(super) async fn answer_offers(
             missing_ids.retain(|id| !foreign_ids.contains(id));
             deferred_ids.extend(foreign_ids);
         }
-        let selection = create_selection(&offer, &missing_ids, declined);
+        let selection = create_selection(&offer, &missing_ids, declined, &withdrawn);
         let requested = selection.requested.select_items(&offer);
         let cost = requested
             .map(|(_, byte_count)| compute_cost(1, byte_count))
@@ -316,7 +362,8 @@ pub(super) async fn answer_offers(
 }
 
 /// Moves the IDs that the store holds or has withdrawn from `ids` into the session's final digest.
-async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) {
+/// Returns the subjects of the withdrawn ones.
+async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) -> BTreeSet<Subject> {
     let mut stored = Vec::new();
     let index = session.replication.services.store.get_index();
     ids.retain(|id| {
@@ -326,6 +373,10 @@ async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) {
             .is_none()
     });
     drop(index);
-    stored.extend(take_withdrawn_ids(&session.replication, ids).await);
+    let withdrawn = take_withdrawn_ids(&session.replication, ids).await;
+    stored.extend(BTreeMap::from_iter(
+        withdrawn.iter().map(|it| (it.0.prefix(), it.2)),
+    ));
     session.add_stored_records(stored).await;
+    withdrawn
 }

@@ -10,7 +10,7 @@ use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Session;
-use super::offers::compute_cost;
+use super::offers::{compute_cost, find_refuting_ids};
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::IngestedRecord;
 use crate::replication::SyncError;
@@ -106,7 +106,8 @@ pub(super) async fn receive_frames(
                 }
             }
             (SyncFrame::Selection(selection), _) => {
-                session.update_send_queue(|queue| queue.handle_selection(&selection))?
+                let ids = find_refuting_ids(&session.replication, &selection).await?;
+                session.update_send_queue(|queue| queue.handle_selection(&selection, &ids))?
             }
             (SyncFrame::Progress, _) if session.monitor.add_progress_frame() => {}
             (SyncFrame::Summary(summary), _) if remote_summary.is_none() => {

@@ -1,7 +1,8 @@
 //! What a session has yet to send, and in which order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use lumen_core::IdPrefix;
 use lumen_store::Store;
 use lumen_sync::{IndexEntry, RoundStep};
 
@@ -75,7 +76,8 @@ impl SendQueue {
 
     /// Queues the answer to `offer`.
     pub fn add_selection(&mut self, offer: &Offer, selection: OfferSelection) {
-        self.requested_count += selection.requested.select_items(offer).count();
+        self.requested_count +=
+            selection.requested.select_items(offer).count() + selection.withdrawn.len();
         self.control_frames
             .push_back(SyncFrame::Selection(selection));
     }
@@ -104,11 +106,21 @@ impl SendQueue {
         self.has_summary = true;
     }
 
-    /// Queues the records that the remote side selected from the oldest unanswered offer.
-    pub fn handle_selection(&mut self, selection: &OfferSelection) -> Result<(), SyncError> {
+    /// Queues the records that the remote side selected from the oldest unanswered offer, and those of
+    /// its records that have `refuting_ids`.
+    pub fn handle_selection(
+        &mut self,
+        selection: &OfferSelection,
+        refuting_ids: &BTreeSet<IdPrefix>,
+    ) -> Result<(), SyncError> {
         let offer = (self.unanswered_offers.pop_front())
             .ok_or_else(|| SyncError::from_violation("a selection matches no offer"))?;
-        let requested = Vec::from_iter(selection.requested.select_items(&offer));
+        let mut requested = Vec::from_iter(selection.requested.select_items(&offer));
+        requested.extend(
+            offer
+                .iter()
+                .filter(|entry| refuting_ids.contains(&entry.id)),
+        );
         if let Some(window) = &mut self.offer_window {
             window.handle_answer(requested.iter().map(Store::get_size_bound).sum());
         }

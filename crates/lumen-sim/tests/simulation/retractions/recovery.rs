@@ -98,3 +98,33 @@ fn known_issue_network_with_records_forgets_the_withdrawals_of_a_backup() {
         assert_withdrawn(&peers[1], &retractions[1..]).await;
     });
 }
+
+#[test]
+fn record_that_is_refused_as_withdrawn_is_withdrawn_everywhere() {
+    run_simulation(5, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 20);
+        author.save_records(&retractions).await;
+        let (peer, batch) = (author.peer(), encode_records(&records));
+        let results = peer.write_records(batch, MINUTE).await.unwrap();
+        assert!(results.iter().all(|it| it.status == WITHDRAWN));
+        author.kill();
+        assert_withdrawn(&peers[0], &retractions).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the retraction is pending")]
+fn known_issue_retraction_of_a_future_write_stays_pending() {
+    run_simulation(6, async |simulation| {
+        let (peers, key) = (add_voters(&simulation, 4).await, simulation.create_key());
+        let timestamp = simulation.get_true_time().saturating_add(60 * MINUTE);
+        let records = [VerifiedRecord::sign(&key, timestamp, b"orchid").unwrap()];
+        let author = peers[0].peer();
+        (author.store().append_records(&records, Origin::Own)).unwrap();
+        let batch = encode_records(&[sign_retraction(&key, &records[0])]);
+        let results = author.write_records(batch, MINUTE).await.unwrap();
+        let is_pending = results[0].status == PeerWriteStatus::Pending;
+        assert!(!is_pending, "the retraction is pending");
+    });
+}

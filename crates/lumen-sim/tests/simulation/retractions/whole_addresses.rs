@@ -116,3 +116,31 @@ fn record_that_is_withdrawn_during_a_scan_is_replaced() {
         });
     }
 }
+
+#[test]
+fn record_that_is_withdrawn_between_two_scans_of_its_address_is_replaced() {
+    run_simulation(6, async |simulation| {
+        let peers = start_voters(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 200);
+        // The scans of an address reach these records last, and their retractions first.
+        let pairs = (records.iter().zip(&retractions))
+            .filter(|(record, retraction)| record.id().0[4] >= 0xc0 && retraction.id().0[4] < 0x60);
+        for (index, (record, retraction)) in pairs.take(10).enumerate() {
+            let foreign = (0..1500)
+                .map(|_| sign_retraction(&simulation.create_key(), record).to_unmatched_form());
+            let stored = Vec::from_iter(foreign.chain([record.clone()]));
+            append_records(&peers[1..], &stored);
+            let withdraw_record = async {
+                sleep(Duration::from_millis(100) * index as u32).await;
+                append_records(&peers[1..], std::slice::from_ref(retraction));
+            };
+            let query = ListQuery {
+                cursor: lumen_core::IdPrefix::from_u128(u128::from(record.address()) << 96),
+                last_address: record.address(),
+                ..ListQuery::new(1000)
+            };
+            let (ids, ()) = tokio::join!(biased; list_ids(&peers[0], query), withdraw_record);
+            assert_eq!(ids.concat().len(), 1, "withdrawal {index}");
+        }
+    });
+}
