@@ -26,7 +26,7 @@ in bytes, and maintenance compacts one file in 2 s.
 A client's batch with a correction and its retraction is one exception: if the correction is refused, so is the retraction, or neither version would exist.
 
 **Cost.** None in a store with room. A full one reads each target once more, and a receipt or retraction can wait for a compaction. A retraction whose target no holder has is sent to the full holders every 3 minutes, 137 B each, until they have room.
-The withdrawal of records shorter than their retractions can exceed the quota (`known_issue_withdrawal_of_short_records_exceeds_the_quota`). An author must keep each retraction, so a full store can only refuse the withdrawal or exceed the quota.
+The withdrawal of records shorter than their retractions can exceed the quota (`known_issue_withdrawal_of_short_records_exceeds_the_quota`). A full holder of empty records reached 188% with both forms of their retractions. A store must keep each retraction, so a full one can only refuse the withdrawal or exceed the quota.
 Charging each short record for its retraction in advance would not help a store that is already full.
 
 **Tests.** `exemption.rs` of the store tests, `full_holders_accept_the_retractions_of_their_records_among_others` and `full_holder_fetches_the_retractions_that_it_has_missed`.

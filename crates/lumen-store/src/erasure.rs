@@ -27,6 +27,8 @@ const FRAMES_ONLY_VERSION: u16 = 1;
 /// With the next two, this bounds the size of `erasure.state`, and the time for which an erasure delays appends.
 const MAX_BATCH_FRAME_COUNT: usize = 4096;
 const MAX_NEIGHBOR_BYTES: u64 = 2 << 20;
+/// With these, `erasure.state` fits the first part of the reserve that it borrows.
+const FULL_DISK_NEIGHBOR_BYTES: u64 = 56 << 10;
 /// The neighbors take at most this fraction of a log file, because the quota reserves no more for them.
 const NEIGHBOR_LOG_FILE_DIVISOR: u64 = 8;
 
@@ -188,6 +190,8 @@ impl Store {
                 .inspect_err(|_| self.catalog.write().files.mark_stale(file_number))?;
         }
         state_files.remove_value(STATE_NAME)?;
+        // Another program would take the space that `erasure.state` has borrowed.
+        self.update_reserve(0);
         self.has_unfinished_erasure.store(false, Ordering::Relaxed);
         Ok(())
     }
@@ -213,8 +217,11 @@ impl Store {
             }
         }
         frames.sort_unstable();
-        let max_bytes =
+        let mut max_bytes =
             MAX_NEIGHBOR_BYTES.min(self.options.log_file_bytes / NEIGHBOR_LOG_FILE_DIVISOR);
+        if self.log_files.file_system.get_free_bytes()? < 2 * max_bytes {
+            max_bytes = max_bytes.min(FULL_DISK_NEIGHBOR_BYTES);
+        }
         while !frames.is_empty() {
             let (ranges, frame_count) =
                 list_neighbor_ranges(&frames, max_bytes.max(3 * PAGE_BYTES));

@@ -99,7 +99,8 @@ impl Store {
             1 => self.remove_leftover_targets(),
             _ => Ok(()),
         };
-        let compaction_result = self.retry_with_reserve(|| self.run_compaction(&mut state, false));
+        let compaction_result =
+            self.retry_with_maintenance_reserve(|| self.run_compaction(&mut state, false));
         if let Ok(true) = compaction_result {
             self.update_reserve(0);
         }
@@ -107,7 +108,7 @@ impl Store {
         self.update_disk_capacity();
         self.update_admission_quota();
         if self.check_snapshot_due(&mut state) {
-            self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
+            self.retry_with_maintenance_reserve(|| self.replace_snapshot(&mut state))?;
         }
         retry_result?;
         (compaction_result.and(flag_result)).and(removal_result.and(erasure_result))
@@ -124,7 +125,9 @@ impl Store {
         let file_count = self.catalog.read().files.iter().count();
         for _ in (0..file_count).take_while(|_| is_due()) {
             // `run_maintenance` repeats a failed compaction and reports its error.
-            if (self.retry_with_reserve(|| self.run_compaction(&mut state, true))).is_err() {
+            if (self.retry_with_maintenance_reserve(|| self.run_compaction(&mut state, true)))
+                .is_err()
+            {
                 return;
             }
             self.update_reserve(0);
@@ -134,7 +137,7 @@ impl Store {
     /// Blocks. Writes an index snapshot now, as before a clean exit.
     pub fn write_snapshot(&self) -> Result<(), StoreError> {
         let mut state = self.maintenance.lock();
-        self.retry_with_reserve(|| self.replace_snapshot(&mut state))
+        self.retry_with_maintenance_reserve(|| self.replace_snapshot(&mut state))
     }
 
     /// Shortens a long tail once between two maintenance calls. More snapshots would take as much disk

@@ -16,6 +16,8 @@ use crate::{File, FileSystem, Store, StoreError};
 pub(crate) const RESERVE_NAME: &str = "reserve";
 /// The reserve grows by this fraction more than required, so that few commits resize it.
 const GROWTH_DIVISOR: u64 = 8;
+/// The reserve keeps this fraction of the longest log file from compactions and snapshots.
+const WITHDRAWAL_RESERVE_DIVISOR: u64 = 8;
 /// The least space for the replacement of a state file.
 const MIN_STATE_FILE_BYTES: u64 = 16 << 10;
 
@@ -47,6 +49,15 @@ impl Default for ReserveState {
 /// `file_system` and runs it again. Then takes back the remaining space before another program does.
 pub fn retry_with_reserve<T>(
     file_system: &dyn FileSystem,
+    operation: impl FnMut() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    borrow_reserve(file_system, 0, operation)
+}
+
+/// Like [`retry_with_reserve`], but leaves `kept_bytes` in the reserve.
+fn borrow_reserve<T>(
+    file_system: &dyn FileSystem,
+    kept_bytes: u64,
     mut operation: impl FnMut() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
     match operation() {
@@ -59,10 +70,11 @@ pub fn retry_with_reserve<T>(
         let guard = BORROWING_LOCK.lock();
         let length = reserve.get_length()?;
         initial_length = initial_length.max(length);
-        reserve.set_length(length.saturating_sub(step_bytes))?;
+        let available_bytes = length.saturating_sub(kept_bytes);
+        reserve.set_length(length - available_bytes.min(step_bytes))?;
         drop(guard);
         match operation() {
-            Err(StoreError::Full) if length > step_bytes => step_bytes *= BORROWING_FACTOR,
+            Err(StoreError::Full) if available_bytes > step_bytes => step_bytes *= BORROWING_FACTOR,
             result => break result,
         }
     };
@@ -70,6 +82,10 @@ pub fn retry_with_reserve<T>(
     // After a failure, the next append allocates the reserve or is refused.
     let _ = extend_reserve(&*reserve, initial_length);
     result
+}
+
+fn get_withdrawal_reserve_bytes(catalog: &Catalog) -> u64 {
+    catalog.files.get_max_length() / WITHDRAWAL_RESERVE_DIVISOR
 }
 
 /// Extends `reserve` to `max_length`, or as far as the disk allows. The free space does not tell how far:
@@ -131,10 +147,28 @@ impl Store {
     /// Like [`retry_with_reserve`]. During the retry, appends cannot take the freed space.
     pub(crate) fn retry_with_reserve<T>(
         &self,
+        operation: impl FnMut() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.borrow_reserve(0, operation)
+    }
+
+    /// Like [`Self::retry_with_reserve`] for a compaction or a snapshot. Those take long enough for another
+    /// program to take all that they borrow, so they leave the space for withdrawals and a start.
+    pub(crate) fn retry_with_maintenance_reserve<T>(
+        &self,
+        operation: impl FnMut() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let kept_bytes = get_withdrawal_reserve_bytes(&self.catalog.read());
+        self.borrow_reserve(kept_bytes, operation)
+    }
+
+    fn borrow_reserve<T>(
+        &self,
+        kept_bytes: u64,
         mut operation: impl FnMut() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let mut retry_count = 0;
-        retry_with_reserve(&*self.log_files.file_system, || {
+        borrow_reserve(&*self.log_files.file_system, kept_bytes, || {
             self.reserve
                 .borrower_count
                 .fetch_add(retry_count, Ordering::SeqCst);
@@ -195,6 +229,7 @@ impl Store {
         // Tombstones need no space of their own, because they shorten the next snapshot by more.
         let required_bytes = self.get_metadata_growth_bytes(&catalog)
             + catalog.files.get_max_length()
+            + get_withdrawal_reserve_bytes(&catalog)
             + state_file_bytes
             + record_bytes;
         drop(catalog);

@@ -4,7 +4,7 @@ use lumen_core::{Retraction, SecretKey, Timestamp, VerifiedRecord};
 use lumen_sim::disk::SimulatedDisk;
 use lumen_store::{Origin, StateFiles, Store, StoreError, StoreOptions};
 
-use crate::retractions::{sign_retraction, sign_retractions};
+use crate::retractions::{create_distinct_records, has_payload, sign_retraction, sign_retractions};
 use crate::space::*;
 use crate::support::*;
 
@@ -132,7 +132,7 @@ fn known_issue_withdrawal_of_short_records_exceeds_the_quota() {
     let store = Store::open(disk.mount(), options).unwrap();
     let records = (0..).map(|timestamp_us| create_record(timestamp_us, b""));
     let records = Vec::from_iter(records.take_while(|record| {
-        (store.append_records(std::slice::from_ref(record), Origin::Own)).is_ok()
+        (store.append_records(std::slice::from_ref(record), Origin::Replica)).is_ok()
     }));
     let sign_correction = |record: &VerifiedRecord| {
         let (target, successor) = (record.id(), Some(records[0].id()));
@@ -141,11 +141,49 @@ fn known_issue_withdrawal_of_short_records_exceeds_the_quota() {
     };
     for part in records.chunks(200) {
         let retractions = Vec::from_iter(part.iter().map(sign_correction));
-        store.append_records(&retractions, Origin::Own).unwrap();
-        let receipt = (collect_ids(&retractions), create_replicas(1));
-        store.mark_saved(&[receipt], Timestamp(1)).unwrap();
+        // A peer without the targets has published them.
+        let retractions = Vec::from_iter(retractions.iter().map(|it| it.to_unmatched_form()));
+        store.append_records(&retractions, Origin::Replica).unwrap();
     }
     finish_maintenance(&store, &disk, || {});
     let byte_count = disk.get_used_bytes();
-    assert!(byte_count <= QUOTA_BYTES, "the directory exceeds the quota");
+    assert!(
+        byte_count <= QUOTA_BYTES,
+        "the directory exceeds the quota: {byte_count} bytes"
+    );
+}
+
+/// Withdraws a tenth of the records of a store on a full disk, after another program has taken all but
+/// `reserve_bytes` of its reserve. That program also takes the free space between the store's calls.
+fn withdraw_beside_another_program(reserve_bytes: u64) {
+    let disk = SimulatedDisk::new(0);
+    let open_store = || Store::open(disk.mount(), StoreOptions::default()).unwrap();
+    let (store, records) = (open_store(), create_distinct_records(3000));
+    store.append_records(&records, Origin::Replica).unwrap();
+    let reserve = disk.mount().open_file("reserve").unwrap();
+    reserve.set_length(reserve_bytes).unwrap();
+    let take_free_space = || disk.set_capacity(Some(disk.get_used_bytes()));
+    take_free_space();
+    let withdrawn = Vec::from_iter(records.iter().step_by(10).cloned());
+    for retractions in sign_retractions(&withdrawn).chunks(30) {
+        (store.append_records(retractions, Origin::Replica)).expect("the disk takes a retraction");
+        take_free_space();
+        // A compaction fails.
+        let _ = store.run_maintenance();
+        take_free_space();
+    }
+    assert!(!withdrawn.iter().any(|it| has_payload(&disk, it)));
+    drop(store);
+    open_store();
+}
+
+#[test]
+fn failed_compaction_leaves_the_reserve_for_withdrawals() {
+    withdraw_beside_another_program(1 << 20);
+}
+
+#[test]
+#[should_panic(expected = "the disk takes a retraction")]
+fn known_issue_store_withdraws_nothing_once_another_program_has_taken_its_reserve() {
+    withdraw_beside_another_program(0);
 }
