@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use lumen_core::IdPrefix;
-use lumen_store::{add_path_to_error, platform};
+use lumen_store::{add_path_to_error, platform, retry_with_directory_reserve};
 
 /// The ID of a record and a value. The files that have one for each record store it in little-endian.
 pub type IdEntry = (IdPrefix, u64);
@@ -39,14 +39,17 @@ pub fn read_words(path: &Path, decode: fn([u8; 8]) -> u64) -> io::Result<Vec<u64
     Ok(content.as_chunks().0.iter().copied().map(decode).collect())
 }
 
-/// Replaces the file atomically and durably with one that only its owner can read.
+/// Replaces the file atomically and durably with one that only its owner can read. On a full disk it
+/// borrows from the store's reserve, because a withdrawal needs these files.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let directory = path.with_file_name("");
-    let mut file = platform::create_private_temporary_file(&directory)?;
-    file.write_all(content)?;
-    (file.as_file().sync_all()).map_err(|error| add_path_to_error(error, "replace", path))?;
-    platform::persist_file(file, path)?;
-    platform::sync_directory(&directory)
+    retry_with_directory_reserve(&directory, || {
+        let mut file = platform::create_private_temporary_file(&directory)?;
+        file.write_all(content)?;
+        (file.as_file().sync_all()).map_err(|error| add_path_to_error(error, "replace", path))?;
+        platform::persist_file(file, path)?;
+        platform::sync_directory(&directory)
+    })
 }
 
 pub fn hash_content(source: impl io::Read) -> io::Result<String> {

@@ -13,7 +13,7 @@ use fs_err::File;
 use indicatif::ProgressBar;
 use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, RecordId, SecretKey, Timestamp};
 use lumen_peer::Identity;
-use lumen_store::{OsFileSystem, StateFiles, add_path_to_error};
+use lumen_store::{OsFileSystem, StateFiles, add_path_to_error, retry_with_directory_reserve};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
@@ -350,7 +350,7 @@ pub(super) fn lock_imports(directory: &Path, dry_run: bool) -> anyhow::Result<Op
     if dry_run {
         return Ok(None);
     }
-    let file = File::create(directory.join(LOCK_FILE))?;
+    let file = retry_with_directory_reserve(directory, || File::create(directory.join(LOCK_FILE)))?;
     match file.try_lock() {
         Err(TryLockError::Error(error)) => bail!(add_path_to_error(error, "lock", file.path())),
         Err(_) => bail!("another import is running on this peer: wait until it ends"),

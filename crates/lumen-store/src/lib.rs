@@ -64,7 +64,7 @@ pub use os_file_system::OsFileSystem;
 pub use platform::add_path_to_error;
 pub use quota::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES, get_record_cost};
 pub use recovery::read_stored_records;
-pub use reserve::retry_with_reserve;
+pub use reserve::{retry_with_directory_reserve, retry_with_reserve};
 pub use retraction_log::{ShortId, shorten_id};
 pub use scanner::{LogItem, parse_log_file};
 pub use scrub::{LogCursor, ScrubReport};

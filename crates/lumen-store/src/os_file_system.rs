@@ -49,6 +49,15 @@ impl OsFileSystem {
         }))
     }
 
+    /// Like [`Self::open_without_lock`], but writable, so that a command can resize the reserve.
+    pub(crate) fn open_for_reserve(directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            directory: std::path::absolute(directory)?,
+            _locked_files: Vec::new(),
+            directory_id: Some(platform::get_path_id(directory)?),
+        })
+    }
+
     fn get_writable_path(&self, name: &str) -> io::Result<PathBuf> {
         self.directory_id.ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
         Ok(self.get_directory()?.join(name))

@@ -4,6 +4,7 @@
 //! Every other write that finds the disk full borrows its space.
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::error::is_space_error;
 use crate::file_system::open_or_create_file;
-use crate::{File, FileSystem, Store, StoreError};
+use crate::{File, FileSystem, OsFileSystem, Store, StoreError};
 
 pub(crate) const RESERVE_NAME: &str = "reserve";
 /// The reserve grows by this fraction more than required, so that few commits resize it.
@@ -86,6 +87,19 @@ fn borrow_reserve<T>(
 
 fn get_withdrawal_reserve_bytes(catalog: &Catalog) -> u64 {
     catalog.files.get_max_length() / WITHDRAWAL_RESERVE_DIVISOR
+}
+
+/// Like [`retry_with_reserve`], for a write to `data_directory` from any process. If the peer takes the
+/// freed space back first, the next attempt frees more.
+pub fn retry_with_directory_reserve<T>(
+    data_directory: &Path,
+    mut operation: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let file_system = OsFileSystem::open_for_reserve(data_directory)?;
+    retry_with_reserve(&file_system, || Ok(operation()?)).map_err(|error| match error {
+        StoreError::Io(error) => error,
+        error => io::Error::new(io::ErrorKind::StorageFull, error),
+    })
 }
 
 /// Extends `reserve` to `max_length`, or as far as the disk allows. The free space does not tell how far:

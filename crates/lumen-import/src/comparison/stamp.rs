@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use lumen_store::platform;
+use lumen_store::{platform, retry_with_directory_reserve};
 
 const STAMP_FILE: &str = "import-stamp-v1";
 const PREPARED_STAMP_FILE: &str = "import-stamp-v1.prepared";
@@ -33,12 +33,14 @@ pub fn is_stamp_valid(data_directory: &Path) -> bool {
 
 /// Writes the stamp that [`commit_stamp`] installs.
 pub fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
-    let mut file = platform::create_private_temporary_file(data_directory)?;
-    let identity = format_file_identity(file.as_file())?;
-    file.write_all(identity.as_bytes())?;
-    file.as_file().sync_all()?;
-    platform::persist_file(file, &data_directory.join(PREPARED_STAMP_FILE))?;
-    Ok(())
+    retry_with_directory_reserve(data_directory, || {
+        let mut file = platform::create_private_temporary_file(data_directory)?;
+        let identity = format_file_identity(file.as_file())?;
+        file.write_all(identity.as_bytes())?;
+        file.as_file().sync_all()?;
+        platform::persist_file(file, &data_directory.join(PREPARED_STAMP_FILE))?;
+        Ok(())
+    })
 }
 
 /// Durably installs a valid stamp, unless [`invalidate_stamp`] was called after [`prepare_stamp`].

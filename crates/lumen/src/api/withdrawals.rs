@@ -1,9 +1,12 @@
 //! Handlers that withdraw the records of the peer's author key.
 
+use std::io;
+
 use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
 use indicatif::ProgressBar;
+use lumen_store::StoreError;
 
 use super::confirmation::Confirmation;
 use super::error::ApiError;
@@ -35,9 +38,12 @@ pub(super) async fn create_withdrawal(
         let result = withdraw_records(&state.data_directory, &request, &progress, &confirm).await;
         result.map(Json).map_err(|error| {
             let message = format!("{error:#}");
+            let io_error = error.downcast_ref::<io::Error>();
+            let is_disk_full = io_error.is_some_and(|it| it.kind() == io::ErrorKind::StorageFull);
             match error.downcast_ref().and_then(ClientError::code) {
                 _ if confirmation.has_plan_changed() => ApiError::PlanChanged,
                 Some("not_found") => ApiError::NotFound(message),
+                code if is_disk_full || code == Some("disk_full") => StoreError::Full.into(),
                 _ if error.is::<Question>() => ApiError::InvalidRequest(message),
                 _ => ApiError::Unavailable(message),
             }

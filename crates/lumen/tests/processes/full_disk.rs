@@ -33,6 +33,25 @@ impl SmallFileSystem {
             .context("cannot mount a tmpfs")?;
         Ok(file_system)
     }
+
+    fn mount_or_skip(directory: &Path) -> Result<Option<Self>> {
+        let mount_point = directory.join("peer");
+        std::fs::create_dir(&mount_point)?;
+        match Self::mount(&mount_point) {
+            Ok(file_system) => Ok(Some(file_system)),
+            // Unlike `eprintln!`, this is not captured by the test harness.
+            Err(error) => Ok(writeln!(std::io::stderr(), "SKIPPED: {error:#}").map(|()| None)?),
+        }
+    }
+
+    fn fill_free_space(&self) -> Result<()> {
+        let other_directory = self.path.join("other-program");
+        std::fs::create_dir_all(&other_directory)?;
+        let (mut file, _) = tempfile::NamedTempFile::new_in(other_directory)?.keep()?;
+        let error = file.write_all(&vec![0; 8 << 20]).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        Ok(())
+    }
 }
 
 impl Drop for SmallFileSystem {
@@ -45,12 +64,8 @@ impl Drop for SmallFileSystem {
 #[tokio::test]
 async fn peer_starts_on_a_full_file_system_and_frees_space_for_new_records() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let mount_point = directory.path().join("peer");
-    std::fs::create_dir(&mount_point)?;
-    let file_system = match SmallFileSystem::mount(&mount_point) {
-        Ok(file_system) => file_system,
-        // Unlike `eprintln!`, this is not captured by the test harness.
-        Err(error) => return Ok(writeln!(std::io::stderr(), "SKIPPED: {error:#}")?),
+    let Some(file_system) = SmallFileSystem::mount_or_skip(directory.path())? else {
+        return Ok(());
     };
     let cluster = TestCluster::start(4).await?;
     let mut records = create_records(0..4000);
@@ -61,10 +76,7 @@ async fn peer_starts_on_a_full_file_system_and_frees_space_for_new_records() -> 
     peer.wait_until_complete(TIMEOUT).await?;
     peer.kill();
 
-    let other_directory = file_system.path.join("other-program");
-    std::fs::create_dir(&other_directory)?;
-    let error = std::fs::write(other_directory.join("data"), vec![0; 8 << 20]).unwrap_err();
-    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    file_system.fill_free_space()?;
     records.extend(create_records(4000..5000));
     save_records(cluster.get_client(0), &records[4000..]).await?;
 
@@ -73,4 +85,40 @@ async fn peer_starts_on_a_full_file_system_and_frees_space_for_new_records() -> 
     let slice_length = peer.client().get_status().await?.slice.length();
     assert!((RING_LENGTH / 3..RING_LENGTH).contains(&slice_length));
     cluster.wait_for_convergence(&records, TIMEOUT).await
+}
+
+#[tokio::test]
+async fn commands_withdraw_records_on_a_full_file_system() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let Some(file_system) = SmallFileSystem::mount_or_skip(directory.path())? else {
+        return Ok(());
+    };
+    let cluster = TestCluster::start(4).await?;
+    let mut spec = PeerSpec::new(BINARY, &file_system.path, "full");
+    spec.ticket = Some(cluster.get_client(0).create_ticket().await?);
+    let peer = PeerProcess::start(spec).await?;
+    peer.wait_until_complete(TIMEOUT).await?;
+    let run_command =
+        |arguments: &[&str]| get_stdout(&mut build_command(&file_system.path, arguments));
+    let export_rows = || get_stdout(&mut cluster.build_command(0, &["export"]));
+    let path = directory.path().join("birds.csv");
+    let path = path.to_str().context("the path is UTF-8")?;
+    std::fs::write(path, "species,count\nHeron,1\nCoot,2\nSwan,3\nWren,4\n")?;
+    run_command(&["import", path]);
+    std::fs::write(path, "species,count\nHeron,1\nCoot,2\nSwan,3\n")?;
+    let rows = export_rows();
+    let row = rows.lines().find(|row| row.contains("Heron"));
+    let row: serde_json::Value = serde_json::from_str(row.context("the row is public")?)?;
+    let id = row["id"].as_str().context("the row has an ID")?;
+
+    for (arguments, expected_count) in [
+        (&["import", path, "--replace"][..], 3),
+        (&["withdraw", id], 2),
+        (&["withdraw", "--dataset", "birds"], 0),
+    ] {
+        file_system.fill_free_space()?;
+        run_command(arguments);
+        assert_eq!(export_rows().lines().count(), expected_count);
+    }
+    Ok(())
 }
