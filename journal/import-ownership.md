@@ -37,7 +37,7 @@ it matches a new row, or if it is expected and there are any new rows.
 | Do another source's entries count? | If over half of the rows equal that source's records, and otherwise only for an equal row | A daily file must not ask about yesterday's private rows, but setting a source must not publish them. |
 | Where is the answer about another dataset's entry? | In a copy of the entry | The original must still stop its own file. |
 | Where is the answer about unknown withdrawals? | A sum of their hashes in the dataset | A list would take their number times that of the datasets. |
-| Is a withdrawn record without a dataset expected in every file? | Yes, unless `lumen put` or 0.2.0 wrote it through this peer | Otherwise one withdrawn note would stop the first import of every later file. Those count for a file that shares rows with such records. |
+| Is a withdrawn record without a dataset expected in every file? | Yes, unless `lumen put`, stdin or 0.2.0 wrote it through this peer | Otherwise one withdrawn note would stop the first import of every later file. Those count for a file that shares rows with such records. |
 | A hash of each cell? | No | Anyone with the directory could enumerate a coordinate, and it needs a threshold. |
 
 Two wrong guesses. "No row equals a record" seemed to be a respelling, but a monthly file that `--replace` overwrites looks the same, so most rows must have successors too.

@@ -6,8 +6,8 @@
 
 **Cause.** The stored answer about a flagged row also covered hidden ones.
 
-**Fix.** A reused option omits a hidden row, but withdraws its record only after a question that names the filter.
+**Fix.** The option omits a hidden row, but withdraws its record only after a question that names the filter.
 
 **Tests.** `reused_option_withdraws_no_row_that_a_filter_hides`.
 
-**Cost.** One question for rows that are hidden on purpose. A given `--private-rows drop` is its answer, so a script that always passes it is not asked.
+**Cost.** One question for rows that are hidden on purpose. Its answer is `--forget published-rows`. At first a given `--private-rows drop` was, so a script that always passed it was never asked.

@@ -100,6 +100,14 @@ pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     names.map(hash_column_name).collect()
 }
 
+/// Whether the key `text` is a UUID or a URI. Unlike a row number, it does not recur in an unrelated file.
+pub fn is_globally_unique(text: &str) -> bool {
+    let is_uuid = |part: &str| part.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    let mut parts = text.split(|it: char| !it.is_ascii_hexdigit() && it != '-');
+    let scheme = text.trim().split_once(':').map(|it| it.0.to_lowercase());
+    parts.any(is_uuid) || matches!(scheme.as_deref(), Some("urn" | "http" | "https"))
+}
+
 /// The [`RowIdentity::source`] of the rows that `--source` gives `name`.
 pub fn hash_source(name: Option<&str>) -> u64 {
     name.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name))

@@ -60,6 +60,8 @@ pub struct Comparison<'a> {
     key_columns: Vec<u64>,
     /// The row index of each key.
     pub keys: foldhash::HashMap<u64, usize>,
+    /// Whether the keys identify their rows in any file.
+    has_global_keys: bool,
     /// Indexes into the dropped rows, by their ignored columns and digest.
     dropped_digests: BTreeMap<&'a [u64], foldhash::HashMap<u64, u32>>,
     dropped_keys: foldhash::HashMap<u64, u32>,
@@ -123,6 +125,7 @@ impl<'a> Comparison<'a> {
             identities,
             key_columns,
             keys: Default::default(),
+            has_global_keys: false,
             dropped_digests: Default::default(),
             dropped_keys: Default::default(),
             member_ids: IdSet::default(),
@@ -144,6 +147,8 @@ impl<'a> Comparison<'a> {
             );
             (comparison.key_columns, comparison.keys) = Default::default();
         }
+        comparison.has_global_keys =
+            !comparison.keys.is_empty() && comparison.is_first_key_global()?;
         for (index, row) in (0..).zip(&file.details.dropped_rows) {
             let digests = comparison.dropped_digests.entry(&row.ignored_columns);
             digests.or_default().insert(row.identity.digest, index);
@@ -201,6 +206,17 @@ impl<'a> Comparison<'a> {
             }
         }
         Ok(())
+    }
+
+    /// One program writes all keys of a file, so the first shows their kind. Blocks.
+    fn is_first_key_global(&self) -> io::Result<bool> {
+        let payloads = self.file.read_payloads(&[0])?;
+        Ok(Members::from_payload(&payloads[0]).is_some_and(|members| {
+            members.iter_cells().any(|(name, text)| {
+                self.key_columns.contains(&hash_column_name(name))
+                    && identity::is_globally_unique(&text)
+            })
+        }))
     }
 
     /// Whether no option and no earlier import says what the file is.

@@ -214,15 +214,18 @@ impl Comparison<'_> {
         }
         // A new file of private rows has no public one that could show what it is.
         let is_unidentified = self.identities.is_empty() && self.member_ids.is_empty();
+        let has_dropped_rows = !self.file.details.dropped_rows.is_empty();
         plan.needs_all_records = (is_unidentified || !related_owners.is_empty())
-            && !(self.keys.is_empty() && self.file.details.dropped_rows.is_empty());
+            && (!self.keys.is_empty() || has_dropped_rows)
+            || self.has_global_keys && has_dropped_rows;
         let get_indexes = |row: &PublishedRow| (row.key_index, row.dropped_index);
         let member_indexes = foldhash::HashSet::from_iter(unequal_members.iter().map(get_indexes));
         for row in rows {
             let owner = self.get_owner(owners, &row);
             let is_recent = recent_ids.contains(&row.get_id());
-            if !(row.is_unproven || is_recent || is_unidentified || related_owners.contains(&owner))
-            {
+            let is_related = related_owners.contains(&owner)
+                || self.has_global_keys && row.dropped_index.is_some();
+            if !(row.is_unproven || is_recent || is_unidentified || is_related) {
                 continue;
             }
             // A row has one record, so any other with its key is that of another file.

@@ -31,9 +31,12 @@ impl Comparison<'_> {
             .or(self.ask_about_included_rows(plan))
             .or(self.ask_about_included_values(plan))
             .or(self.ask_about_foreign_records(plan))
+            .or(self.ask_about_hidden_columns(plan))
             .or(self.ask_about_changes(plan)?)
             .or(self.ask_about_unclear_marks(plan))
             .or(self.ask_about_reused_omissions(plan))
+            .or(self.ask_about_other_tables(plan))
+            .or(self.ask_about_hidden_rows(plan))
             .or(self.ask_about_unlocated_rows(plan));
         let Some(mut question) = question else {
             return Ok(());

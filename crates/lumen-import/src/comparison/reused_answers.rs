@@ -1,34 +1,79 @@
-//! An earlier answer about private rows or values covers only the rows of that time.
+//! An answer about private rows, values or tables covers only the rows of its time.
 
 use std::collections::BTreeSet;
 
 use super::{Comparison, ImportPlan};
-use crate::datasets::RowHashes;
-use crate::{Question, QuestionKind, format_names};
+use crate::datasets::{OTHER_TABLES, PUBLISHED_COLUMNS, PUBLISHED_ROWS, RowHashes};
+use crate::{Question, QuestionKind, format_count, format_names};
 
 impl Comparison<'_> {
-    /// A filter hides rows for a moment, and a skipped row can be the last copy of a published one.
-    /// So a reused option omits such rows, but never withdraws their records.
+    /// A filter hides rows for a moment. That suffices to omit them, but a withdrawal is final. A script
+    /// always passes `--private-rows drop`, so that is no answer.
+    pub(super) fn ask_about_hidden_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
+        let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
+        let indexes = withdrawals.filter_map(|it| Some(it.0.dropped_index? as usize));
+        let indexes = BTreeSet::from_iter(indexes.filter(|&index| rows[index].is_hidden));
+        let indexes = Vec::from_iter(indexes);
+        let message = format!(
+            "--replace would withdraw {} only because the sheet hides them, as a filter does. To keep them public, clear the filter, show them and save the file",
+            self.describe_dropped_rows(&indexes)
+        );
+        let names = settings.extend_forget_list(PUBLISHED_ROWS);
+        let question = QuestionKind::PrivateData.ask(message);
+        (!indexes.is_empty() && !settings.is_forgotten(PUBLISHED_ROWS))
+            .then(|| question.with_choice("Withdraw the hidden rows", "forget", names))
+    }
+
+    /// A column is also hidden for a moment, but the dataset would drop it from all later imports.
+    pub(super) fn ask_about_hidden_columns(&self, plan: &ImportPlan) -> Option<Question> {
+        let settings = self.settings;
+        let names = settings.list_newly_hidden_columns(self.file);
+        let affected_count =
+            plan.withdrawals.len() + plan.changed_indexes.len() + plan.missing_count;
+        let message = format!(
+            "the dataset has published {}, which the file now hides or marks as private. To keep such a column, show it and save the file",
+            format_names(&names)
+        );
+        let label = "Drop such columns from now on";
+        let values = settings.extend_forget_list(PUBLISHED_COLUMNS);
+        (!names.is_empty() && affected_count > 0 && !settings.is_forgotten(PUBLISHED_COLUMNS)).then(
+            || {
+                QuestionKind::PrivateData
+                    .ask(message)
+                    .with_choice(label, "forget", values)
+            },
+        )
+    }
+
+    /// A record does not name its table, so `--table` cannot limit `--replace` within one dataset.
+    pub(super) fn ask_about_other_tables(&self, plan: &ImportPlan) -> Option<Question> {
+        let settings = self.settings;
+        if plan.withdrawals.is_empty()
+            || !settings.omits_imported_table()
+            || settings.is_forgotten(OTHER_TABLES)
+        {
+            return None;
+        }
+        let message = format!(
+            "--replace would withdraw {}, but the dataset was also imported from other tables than --table selects. To keep their rows public, pass --table for each of them",
+            format_count(plan.withdrawals.len(), "record")
+        );
+        let label = "Withdraw every row that the selected tables lack";
+        let names = settings.extend_forget_list(OTHER_TABLES);
+        Some(
+            QuestionKind::PublishedRows
+                .ask(message)
+                .with_choice(label, "forget", names),
+        )
+    }
+
+    /// A skipped row can be the last copy of a published one. So a reused option omits it, but never
+    /// withdraws its record.
     pub(super) fn ask_about_reused_omissions(&self, plan: &ImportPlan) -> Option<Question> {
         let (details, settings) = (&self.file.details, self.settings);
-        let rows = || {
-            plan.withdrawals
-                .iter()
-                .filter(|it| it.1.is_none())
-                .map(|it| &it.0)
-        };
-        let dropped_indexes = rows().filter_map(|row| Some(row.dropped_index? as usize));
-        let hidden_indexes = dropped_indexes.filter(|&index| details.dropped_rows[index].is_hidden);
-        let hidden_indexes = Vec::from_iter(BTreeSet::from_iter(hidden_indexes));
-        if settings.is_reused("private_rows") && !hidden_indexes.is_empty() {
-            let rows = self.describe_dropped_rows(&hidden_indexes);
-            let message = format!(
-                "--replace would withdraw {rows} only because the sheet hides them, as a filter does. To keep them public, clear the filter, show them and save the file"
-            );
-            let question = QuestionKind::PrivateData.ask(message);
-            return Some(question.with_choice("Withdraw the hidden rows", "private_rows", "drop"));
-        }
-        let digests = rows().map(|row| RowHashes::from_identity(&row.identity).digest);
+        let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
+        let digests = withdrawals.map(|it| RowHashes::from_identity(&it.0.identity).digest);
         let digests = foldhash::HashSet::from_iter(digests);
         let skipped_rows = details.omitted_rows.iter().filter(|row| {
             digests.contains(&row.hashes.digest) && settings.reused_lines.contains(&row.line_number)

@@ -10,7 +10,7 @@ use crate::SOURCE_COLUMN;
 use crate::columns::hash_column_name;
 use crate::datasets::WithholdingReason::{PastLastLine, Private, Skipped, Summary, Withdrawn};
 use crate::datasets::{
-    IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WithheldRow,
+    ANY_SOURCE, IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WithheldRow,
     add_withdrawn_rows, hash_record_id, sum_record_hashes,
 };
 use crate::stable_hash::{hash_sequence, hash_value};
@@ -107,7 +107,8 @@ impl Comparison<'_> {
 
     /// A line of units or a total recurs in every source.
     fn has_source(&self, row: &WithheldRow) -> bool {
-        self.sources.contains(&row.hashes.source) || row.reason == Summary
+        let source = row.hashes.source;
+        self.sources.contains(&source) || source == ANY_SOURCE || row.reason == Summary
     }
 
     /// An import and its answers change no other entry.
@@ -149,7 +150,10 @@ impl Comparison<'_> {
             row.is_expected |= is_shared && !row.hashes.is_unknown();
             let owner = Some(row.dataset_tag).filter(|&tag| tag != STREAMS_TAG);
             let group = (owner.unwrap_or(NO_TAG), row.hashes.source);
-            let is_copied = plan.copied_groups.contains(&group) && row.reason != Summary;
+            let is_copied = match group {
+                (tag, ANY_SOURCE) => plan.copied_groups.iter().any(|it| it.0 == tag),
+                _ => plan.copied_groups.contains(&group) && row.reason != Summary,
+            };
             let is_same_file = has_tag && tag != STREAMS_TAG || is_shared;
             let is_same_name = is_same_file || self.settings.sibling_tags.contains(&group.0);
             // Nothing tells which file a record without a dataset came from.
@@ -159,7 +163,7 @@ impl Comparison<'_> {
             let is_stream_row = tag == STREAMS_TAG && group.0 == NO_TAG && row.reason == Withdrawn;
             let has_answer =
                 !self.is_own_entry(&row) && own_identities.contains(&get_identity(&row));
-            if has_answer || !is_in_file && !is_stream_row {
+            if has_answer || !is_in_file && !is_stream_row && !self.has_global_keys {
                 row.hashes.key = 0;
             }
             let relevance = if public_hashes.contains(&row.record_hash) {
@@ -168,6 +172,7 @@ impl Comparison<'_> {
                 Relevance::Full
             } else if (row.reason == Withdrawn || is_same_name) && (has_source || row.is_expected)
                 || has_source && !plan.equal_rows.is_empty()
+                || self.has_global_keys && row.hashes.key != 0
             {
                 Relevance::Content
             } else {
@@ -183,16 +188,18 @@ impl Comparison<'_> {
     }
 
     /// Indexes the rows of the file that are not omitted, by those of their hashes that are in `searched_hashes`.
-    fn index_rows(&self, searched_hashes: &HashSet<u64>) -> RowIndex {
-        let (mut rows, tag) = (RowIndex::default(), self.settings.get_dataset_tag());
+    /// `old_tags` are those of the datasets with a withdrawn key of release 0.3.0.
+    fn index_rows(&self, searched_hashes: &HashSet<u64>, old_tags: &HashSet<u32>) -> RowIndex {
+        let mut rows = RowIndex::default();
         let identities = self.identities.iter().enumerate();
         for (index, identity) in identities.take_while(|_| !searched_hashes.is_empty()) {
             let RowHashes { digest, key, .. } = RowHashes::from_identity(identity);
             let content = self.file.details.content_hashes.get(index).copied();
             // Release 0.3.0 stored the digest with the source, and the key of a withdrawn row with its tag.
-            let old_key = identity.key.map(|key| hash_value((tag, key)));
+            let old_keys =
+                (old_tags.iter()).filter_map(|&tag| Some(hash_value((tag, identity.key?))));
             let hashes = [digest, key, identity.digest].into_iter();
-            let hashes = hashes.chain(content).chain(old_key);
+            let hashes = hashes.chain(content).chain(old_keys);
             rows.add_row(index, hashes.filter(|hash| searched_hashes.contains(hash)));
         }
         rows
@@ -235,11 +242,17 @@ impl Comparison<'_> {
             omitted_rows.add_row(index, [content, digest, key].into_iter().chain(old_hashes));
             searched_hashes.extend([content, digest]);
         }
+        let mut old_tags = HashSet::from_iter([settings.get_dataset_tag()]);
         for (_, row, _) in &entries {
+            if row.hashes.source == ANY_SOURCE && row.hashes.key != 0 && row.reason == Withdrawn {
+                old_tags.insert(row.dataset_tag);
+            }
             searched_hashes.extend([row.hashes.content, row.hashes.digest, row.hashes.key]);
         }
-        let rows = self.index_rows(&searched_hashes);
+        let rows = self.index_rows(&searched_hashes, &old_tags);
         let has_new_layout = self.has_new_layout(plan);
+        let is_tail_named = settings.overrides_last_line()
+            || self.is_tail_unmoved(entries.iter().map(|it| &it.1), &rows);
         let mut review = WithheldReview::default();
         let mut locators = HashMap::<_, Locator>::default();
         let mut visited_hashes = HashMap::default();
@@ -250,7 +263,8 @@ impl Comparison<'_> {
             let locator = locators.entry((row.dataset_tag, is_withdrawn, is_full));
             let is_located = (row.is_expected || !is_withdrawn)
                 && locator.or_default().locate_row(&omitted_rows, hashes);
-            let is_released = !is_withdrawn && self.is_named_for_publication(row, &rows);
+            let is_released = is_tail_named && self.is_own_tail(row)
+                || !is_withdrawn && self.is_named_for_publication(row, &rows);
             let mut is_new = false;
             // A located row may have an identical one that was never withheld, but no record tells which
             // of two rows was withdrawn.
@@ -267,8 +281,10 @@ impl Comparison<'_> {
                         });
                 }
             }
-            let has_public_key =
-                matches!(row.reason, Private | Withdrawn) && !rows.get_rows(hashes.key).is_empty();
+            // Another source can have the same key.
+            let has_public_key = matches!(row.reason, Private | Withdrawn)
+                && hashes.source != ANY_SOURCE
+                && !rows.get_rows(hashes.key).is_empty();
             let has_public_copy =
                 row.reason == Private && rows.get_rows(hashes.digest).len() as u64 > row.copy_count;
             // No option changes the hash of the content, but a record has none.
@@ -331,7 +347,23 @@ impl Comparison<'_> {
         review
     }
 
-    /// Whether `--keep-lines`, `--private-rows include` or another `--last-line` is the answer for `row`.
+    fn is_own_tail(&self, row: &WithheldRow) -> bool {
+        row.reason == PastLastLine && self.is_own_entry(row)
+    }
+
+    /// Whether an omitted row still follows the earlier `--last-line`, so that a higher one names it.
+    fn is_tail_unmoved<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a WithheldRow>,
+        rows: &RowIndex,
+    ) -> bool {
+        let first_line = self.settings.get_earlier_last_line().map(|line| line + 1);
+        let tail_rows = entries.filter(|row| self.is_own_tail(row));
+        let mut indexes = tail_rows.flat_map(|row| rows.get_rows(row.hashes.content));
+        indexes.any(|&index| Some(self.file.locations.line_numbers[index]) == first_line)
+    }
+
+    /// Whether `--keep-lines` or `--private-rows include` is the answer for `row`.
     fn is_named_for_publication(&self, row: &WithheldRow, rows: &RowIndex) -> bool {
         let (file, settings) = (self.file, self.settings);
         let is_named = |index: &usize| {
@@ -340,9 +372,7 @@ impl Comparison<'_> {
             is_included && row.reason == Private
                 || settings.options.keep_lines.contains(line_number)
         };
-        let is_own_tail = row.reason == PastLastLine && self.is_own_entry(row);
-        is_own_tail && settings.overrides_last_line()
-            || rows.get_rows(row.hashes.content).iter().any(is_named)
+        rows.get_rows(row.hashes.content).iter().any(is_named)
     }
 
     /// The entry of this dataset for `row`, once the import is done. It has passed all questions by then.

@@ -9,7 +9,8 @@ use lumen_client::data_directory::is_author_key_imported;
 use serde::{Deserialize, Deserializer};
 
 use super::withheld_list::{
-    RowHashes, STREAMS_TAG, WithheldRow, WithholdingReason, hash_record_id,
+    ANY_SOURCE, RowHashes, STREAMS_TAG, WithheldRow, WithholdingReason, get_owner_list_tag,
+    hash_record_id,
 };
 use super::{Dataset, Datasets, NO_TAG, VERSION_1_STATE_FILE};
 use crate::comparison::hash_source;
@@ -49,13 +50,16 @@ pub fn read_version_1_rows(datasets: &Datasets) -> anyhow::Result<Vec<WithheldRo
             rows.extend(convert_omitted_rows(dataset));
         }
     }
-    // Version 1 has no sources, so each row counts for the latest source of its dataset.
+    // Version 1 has no sources, so only the latest one is expected to have a row. Any can have the others.
     let sources = foldhash::HashMap::from_iter(datasets.iter_datasets().map(|dataset| {
         let source = dataset.options.get("source").and_then(|name| name.as_str());
         (dataset.tag, hash_source(source))
     }));
     for row in &mut rows {
-        row.hashes.source = sources.get(&row.dataset_tag).copied().unwrap_or(0);
+        row.hashes.source = match row.is_expected {
+            true => sources.get(&row.dataset_tag).copied().unwrap_or(0),
+            false => ANY_SOURCE,
+        };
     }
     Ok(rows)
 }
@@ -69,7 +73,7 @@ fn convert_omitted_rows(dataset: &Version1Dataset) -> Vec<WithheldRow> {
     let create_row = |reason, is_expected: bool, hashes: &[u64]| {
         let [content, digest, key] = [0, 1, 2].map(|index| *hashes.get(index).unwrap_or(&0));
         WithheldRow {
-            dataset_tag: if is_stream { STREAMS_TAG } else { dataset.tag },
+            dataset_tag: get_owner_list_tag(dataset.tag),
             reason,
             is_expected: is_expected && !is_stream,
             hashes: RowHashes {
@@ -121,7 +125,7 @@ fn read_withdrawn_rows(datasets: &Datasets) -> anyhow::Result<Vec<WithheldRow>> 
         // of the record asks again. If that may be on another computer, each does, because it has no entry.
         let is_unknown = digest == 0 && key == 0;
         let dataset_tag = match tags[&record_hash] {
-            Some(tag) => tag,
+            Some(tag) => get_owner_list_tag(tag),
             None if !is_key_imported => STREAMS_TAG,
             None => (!is_unknown).then_some(NO_TAG)?,
         };

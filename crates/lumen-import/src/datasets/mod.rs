@@ -15,17 +15,19 @@ use anyhow::Context;
 use itertools::Itertools;
 use lumen_client::import_log::{DatasetList, DatasetSummary};
 use lumen_core::IdPrefix;
+use lumen_store::retry_with_directory_reserve;
 pub use named_lines::{NamedLines, hash_texts};
 use record_log::RecordLog;
 pub use record_log::{EQUAL_ROW_TAG, LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
 pub use settings::{
-    FOREIGN_RECORDS, MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns,
+    FOREIGN_RECORDS, MISSING_ROWS, OTHER_TABLES, PUBLISHED_COLUMNS, PUBLISHED_ROWS, Settings,
+    WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns,
 };
 pub use unlogged_records::{ColumnSet, NetworkRecords, sum_record_hashes};
 pub use withheld_list::{
-    RowHashes, STREAMS_TAG, WithheldList, WithheldRow, WithholdingReason, add_withdrawn_rows,
-    hash_record_id, record_withdrawal,
+    ANY_SOURCE, RowHashes, STREAMS_TAG, WithheldList, WithheldRow, WithholdingReason,
+    add_withdrawn_rows, get_owner_list_tag, hash_record_id, record_withdrawal,
 };
 
 use crate::columns::hash_column_name;
@@ -56,6 +58,8 @@ pub struct Dataset {
     dropped_columns: BTreeSet<String>,
     /// The columns that some of several tables hide, each with the tables that publish it.
     table_columns: BTreeMap<String, BTreeSet<String>>,
+    /// Whether it may have rows from a table that its `--table` does not select.
+    has_other_tables: bool,
     /// The content hashes of the rows that `--keep-lines` has named.
     kept_rows: Vec<u64>,
     /// The rows of `--skip-lines`. Version 1 has their hashes instead.
@@ -206,11 +210,11 @@ impl Datasets {
             streams.answered_withdrawal_sum = dataset.answered_withdrawal_sum;
             streams.dropped_columns.extend(dataset.dropped_columns);
         } else {
-            (self.record_log).append_ids(
-                adopted_ids.iter().copied(),
-                dataset.tag,
-                EQUAL_ROW_TAG,
-            )?;
+            // The entries of new records do not borrow, because a full disk refuses those records.
+            retry_with_directory_reserve(&self.data_directory, || {
+                let ids = adopted_ids.iter().copied();
+                (self.record_log).append_ids(ids, dataset.tag, EQUAL_ROW_TAG)
+            })?;
             self.state.datasets.retain(|other| other.tag != dataset.tag);
             self.state.datasets.push(dataset);
         }

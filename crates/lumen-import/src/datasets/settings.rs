@@ -12,7 +12,7 @@ use lumen_query::Members;
 use serde_json::{Map, Value};
 
 use super::{Dataset, Datasets, NO_TAG, NamedLines, STREAMS_TAG, WithheldList, WithholdingReason};
-use crate::columns::hash_column_name;
+use crate::columns::{get_column_role, hash_column_name};
 use crate::comparison::{DEFAULT_KEY_COLUMN, hash_source};
 use crate::files::hash_content;
 use crate::formats::InputFile;
@@ -40,6 +40,12 @@ pub const WITHHELD_ROWS: &str = "withheld-rows";
 pub const WITHDRAWN_ROWS: &str = "withdrawn-rows";
 /// The value of `--forget` for the records that have a row's key, but belong to another file.
 pub const FOREIGN_RECORDS: &str = "foreign-records";
+/// The value of `--forget` for the published rows that are now hidden.
+pub const PUBLISHED_ROWS: &str = "published-rows";
+/// The value of `--forget` for the published columns that are now hidden.
+pub const PUBLISHED_COLUMNS: &str = "published-columns";
+/// The value of `--forget` for the rows of the dataset's tables that `--table` does not select.
+pub const OTHER_TABLES: &str = "other-tables";
 
 /// The columns that earlier imports of a dataset have dropped.
 #[derive(Clone, Debug, Default)]
@@ -146,7 +152,7 @@ impl Settings {
         options: &ImportOptions,
     ) -> anyhow::Result<Self> {
         let names = format!(
-            "{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS} {FOREIGN_RECORDS}"
+            "{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS} {FOREIGN_RECORDS} {PUBLISHED_ROWS} {PUBLISHED_COLUMNS} {OTHER_TABLES}"
         );
         let names = names.replace('_', "-");
         let forgotten_names = Vec::from_iter(options.forget.iter().map(|it| it.replace('_', "-")));
@@ -370,6 +376,41 @@ impl Settings {
             || self.content_hash.is_some() && self.get_stored_dataset().is_some_and(is_unchanged)
     }
 
+    /// The `--last-line` of the previous import.
+    pub fn get_earlier_last_line(&self) -> Option<u64> {
+        self.get_stored_dataset()?
+            .options
+            .get("last_line")?
+            .as_u64()
+    }
+
+    /// The published columns that `file` drops only because it hides or annotates them.
+    pub fn list_newly_hidden_columns<'a>(&self, file: &'a ValidatedFile) -> Vec<&'a String> {
+        let Some(dataset) = self.get_stored_dataset() else {
+            return Vec::new();
+        };
+        let mut named_columns = DropList::from_values(&self.options.drop_columns);
+        Vec::from_iter(file.summary.dropped_columns.iter().filter(|&name| {
+            dataset.columns.contains(name)
+                && !dataset.table_columns.contains_key(name)
+                && !dataset.included_columns.contains(name)
+                && !get_column_role(name).is_private()
+                && !named_columns.match_column(name)
+        }))
+    }
+
+    /// Whether the dataset may have rows of the same source from a table that `--table` does not select.
+    pub fn omits_imported_table(&self) -> bool {
+        let tables = &self.options.table;
+        let dataset = self.get_stored_dataset().filter(|_| !tables.is_empty());
+        dataset.is_some_and(|dataset| {
+            let earlier = dataset.parse_options().unwrap_or_default();
+            let is_covered =
+                !earlier.table.is_empty() && earlier.table.iter().all(|it| tables.contains(it));
+            dataset.has_other_tables || !is_covered && earlier.source == self.options.source
+        })
+    }
+
     pub fn get_dataset_tag(&self) -> u32 {
         self.dataset.as_ref().map_or(NO_TAG, |dataset| dataset.tag)
     }
@@ -502,6 +543,7 @@ impl Settings {
     ) -> io::Result<Dataset> {
         let mut dataset = self.dataset.clone().unwrap_or_default();
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
+        dataset.has_other_tables = self.omits_imported_table() && !self.is_forgotten(OTHER_TABLES);
         dataset.options = self.options.to_map();
         let names = format!("{REUSED_OPTIONS} {LINE_LIST_OPTIONS}");
         dataset.options.retain(|name, _| is_listed(&names, name));

@@ -7,8 +7,8 @@ use std::io;
 
 use lumen_core::IdPrefix;
 
-use super::Datasets;
 use super::migration::{read_version_1_rows, remove_version_1_rows};
+use super::{Datasets, NO_TAG};
 use crate::comparison::RowIdentity;
 use crate::files::{read_words, replace_file};
 use crate::stable_hash::hash_value;
@@ -19,6 +19,8 @@ const WORDS_PER_ROW: usize = 7;
 /// In this list, the tag of the imports without a dataset, and of the records that `lumen put` or an earlier
 /// release wrote through this peer. `NO_TAG` is that of a withdrawn row that may be in any file.
 pub const STREAMS_TAG: u32 = u32::MAX;
+/// The source of a row of release 0.3.0 that may come from any import of its dataset.
+pub const ANY_SOURCE: u64 = u64::MAX;
 
 /// The discriminants are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -125,6 +127,14 @@ impl WithheldRow {
                 source,
             },
         }
+    }
+}
+
+/// The tag in this list of a record that has `dataset_tag` in the record log.
+pub fn get_owner_list_tag(dataset_tag: u32) -> u32 {
+    match dataset_tag {
+        NO_TAG => STREAMS_TAG,
+        tag => tag,
     }
 }
 

@@ -17,7 +17,7 @@ const TOTAL_LABELS: &str = "total totals subtotal sum totaal subtotaal summe ges
     gesamtergebnis insgesamt totale totaux somme suma summa totalt razem average итого всего 合計 合计";
 /// A summary row has one of these in its label, as in `Total birds`.
 const SUMMARY_WORDS: &str = "total* totaal* subtotal* sum summe gesamt* mean average avg median gemiddeld* \
-    mittelwert moyenne mediaan mediane promedio medel* gjennomsnitt durchschnitt srednia yhteensa celkem \
+    mittelwert moyenne mediaan mediane promedio medel medelv* gjennomsnitt durchschnitt srednia yhteensa celkem \
     osszesen toplam soma som overall";
 /// These are also epithets and first names, so they count only as a whole label.
 const STATISTIC_LABELS: &str = "max min maximum minimum highest lowest sd stdev stddev variance";
@@ -30,6 +30,8 @@ const MIN_WORDS_IN_NOTE: usize = 4;
 const MAX_VALUES_IN_NOTE: usize = 4;
 /// In a table whose other rows all have this many values, a row with one is a heading or a note.
 const MIN_VALUES_IN_DENSE_ROW: usize = 3;
+/// Bounds the memory for a table whose labels are all distinct.
+const MAX_LABEL_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Default)]
 struct ColumnProfile {
@@ -142,6 +144,8 @@ pub struct RowClassifier {
     /// The sampled rows with `cell_count` cells.
     regular_rows: Profile,
     total_labels: foldhash::HashSet<&'static str>,
+    /// The first text of each earlier observation, such as the observer `Max`.
+    earlier_labels: foldhash::HashSet<Box<str>>,
     totals: ColumnTotals,
     follows_other_header: bool,
     /// See [`MIN_VALUES_IN_DENSE_ROW`].
@@ -172,6 +176,7 @@ impl RowClassifier {
             width,
             cell_count,
             total_labels: TOTAL_LABELS.split(' ').collect(),
+            earlier_labels: Default::default(),
             totals: ColumnTotals::new(&layout.sample, width),
             regular_rows: Profile::from_rows(regular_rows, width),
             separator,
@@ -209,6 +214,12 @@ impl RowClassifier {
             return description;
         } else if self.earlier_rows.row_count < SAMPLE_ROW_COUNT {
             self.earlier_rows.add_row(row, self.width);
+        }
+        if self.earlier_labels.len() < MAX_LABEL_COUNT
+            && let Some(label) = row.iter_values().find(|it| !is_numeric(it))
+            && !self.earlier_labels.contains(label)
+        {
+            self.earlier_labels.insert(label.into());
         }
         self.totals.add_row(row);
         None
@@ -261,7 +272,7 @@ impl RowClassifier {
         let is_total = match row.iter_values().filter(|it| !is_numeric(it)).at_most_one() {
             Ok(Some(label)) => {
                 let is_statistic = is_listed(STATISTIC_LABELS, &split_words(label).concat());
-                (is_at_boundary || is_sparser)
+                (is_at_boundary && !self.earlier_labels.contains(label) || is_sparser)
                     && (is_statistic || has_listed_word(SUMMARY_WORDS, label))
             }
             Ok(None) => is_at_boundary && is_sparser && profile.columns.iter().any(has_labels),

@@ -107,8 +107,8 @@ fn skipped_private_and_withdrawn_rows_stay_withheld() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn key_of_a_withdrawn_row_stays_known() -> Result<()> {
+/// The dataset `k` has withdrawn the row with the key 2. Its latest import had `source`.
+fn create_peer_with_withdrawn_key(source: Option<&str>) -> Result<MemoryPeer> {
     let mut peer = MemoryPeer::new()?;
     peer.assert_counts("k.csv", "occurrenceID,species\n1,Kite\n2,Ophrys\n", [2, 0]);
     let records = peer.records.clone();
@@ -116,7 +116,7 @@ fn key_of_a_withdrawn_row_stays_known() -> Result<()> {
     let dataset = json!({
         "name": "k",
         "tag": 3_142_807_173_u32,
-        "options": {"key": ["occurrenceID"]},
+        "options": {"key": ["occurrenceID"], "source": source},
         "columns": ["occurrenceID", "species"],
     });
     write_old_dataset(&mut peer, dataset, &records, 1)?;
@@ -126,6 +126,35 @@ fn key_of_a_withdrawn_row_stays_known() -> Result<()> {
         "Ophrys",
         [525_790_487_325_833_476, 5_824_599_352_163_633_067],
     )?;
+    Ok(peer)
+}
+
+#[test]
+fn withdrawn_row_of_an_earlier_source_stays_known() -> Result<()> {
+    let mut peer = create_peer_with_withdrawn_key(Some("south"))?;
+    peer.assert_counts("k.csv", "occurrenceID,species\n7,Teal\n", [1, 0]);
+    for species in ["Ophrys", "Orchis"] {
+        let table = format!("occurrenceID,species\n1,Kite\n2,{species}\n");
+        peer.assert_question("k.csv --forget source", table, "withdrawn 1 row (line 3)");
+    }
+    Ok(())
+}
+
+#[test]
+fn key_of_a_withdrawn_row_is_found_in_a_renamed_file() -> Result<()> {
+    let mut peer = create_peer_with_withdrawn_key(None)?;
+    let table = "occurrenceID,species\n1,Kite\n2,Orchis\n";
+    peer.assert_question(
+        "k2.csv --skip-equal-rows",
+        table,
+        "withdrawn 1 row (line 3)",
+    );
+    Ok(())
+}
+
+#[test]
+fn key_of_a_withdrawn_row_stays_known() -> Result<()> {
+    let mut peer = create_peer_with_withdrawn_key(None)?;
     peer.assert_counts("k.csv", "occurrenceID,species\n1,Kite\n3,Coot\n", [1, 0]);
     let edited = "occurrenceID,species\n1,Kite\n2,Orchis\n3,Coot\n";
     peer.assert_question("k.csv", edited, "you have withdrawn 1 row (line 3)");

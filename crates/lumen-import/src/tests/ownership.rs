@@ -146,7 +146,38 @@ fn reused_option_withdraws_no_row_that_a_filter_hides() -> Result<()> {
     peer.assert_counts("a.xlsx", &filtered, [0, 0]);
     let extended = create_single_sheet(&create_sheet(&format!("{table}\nSwan,2,no")));
     peer.assert_counts("a.xlsx", extended, [1, 0]);
-    peer.assert_counts("a.xlsx --replace --private-rows drop", &filtered, [0, 2]);
+    let command = "a.xlsx --replace --private-rows drop";
+    peer.assert_question(command, &filtered, "as a filter does");
+    peer.assert_counts(
+        &format!("{command} --forget published-rows"),
+        &filtered,
+        [0, 2],
+    );
+    Ok(())
+}
+
+#[test]
+fn replace_with_one_table_withdraws_the_rows_of_another_only_after_a_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let create_file = |june_rows| {
+        let june_table = format!("species,lat,lon\nFinch,51.5,5.1{june_rows}");
+        create_two_sheets(&create_sheet(BIRD_TABLE), &june_table)
+    };
+    let (file, command) = (
+        create_file("\nWren,52,5"),
+        "a.xlsx --dataset d --table June",
+    );
+    let replacement = &format!("{command} --replace");
+    peer.assert_counts("a.xlsx --dataset d --table May", &file, [3, 0]);
+    peer.assert_question(replacement, &file, "other tables");
+    peer.assert_counts(&format!("{command} --append"), &file, [2, 0]);
+    peer.assert_question(replacement, &file, "other tables");
+    peer.assert_counts(
+        &format!("{replacement} --forget other-tables"),
+        &file,
+        [0, 3],
+    );
+    peer.assert_counts(replacement, create_file(""), [0, 1]);
     Ok(())
 }
 
@@ -369,4 +400,25 @@ fn known_issue_copy_with_a_new_name_and_other_values_is_published_again() {
     let mut peer = MemoryPeer::new().unwrap();
     peer.assert_counts("a.csv", "species,site\nHeron,Pond\nCoot,Lake\n", [2, 0]);
     peer.assert_question("b.csv", "species,site\nArdea,Pond\nFulica,Lake\n", "copy");
+}
+
+#[test]
+fn hidden_column_leaves_the_published_records_only_after_a_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let sheet = create_sheet(BIRD_TABLE);
+    let hidden_sheet = format!(r#"<cols><col min="2" max="2" hidden="1"/></cols>{sheet}"#);
+    let [visible, hidden] = [&sheet, &hidden_sheet].map(|it| create_single_sheet(it));
+    let command = "a.xlsx --replace --private-columns drop";
+    peer.assert_counts(command, &visible, [3, 0]);
+    for command in [command, "a.xlsx --append"] {
+        peer.assert_question(command, &hidden, r#"has published "lat""#);
+    }
+    peer.assert_counts(command, &visible, [0, 0]);
+    peer.assert_counts(
+        &format!("{command} --forget published-columns"),
+        &hidden,
+        [3, 3],
+    );
+    peer.assert_counts(command, &hidden, [0, 0]);
+    Ok(())
 }

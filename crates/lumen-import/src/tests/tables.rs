@@ -175,3 +175,10 @@ fn known_issue_table_that_is_cut_within_its_last_cell_is_published() {
     let result = validate_content("species,lat\nOwl,51.25\nTit,51.75\nJay,5", "");
     assert!(result.is_err(), "the cut latitude is published");
 }
+
+#[test]
+fn value_of_earlier_rows_is_no_label_of_a_summary() {
+    let cases = "Jo,7\\nMax,1\\nEva,4\\nMax,2 ~ Jo,7\\nEva,4\\nAl,1\\nMedellín,2 | | rows 4
+        Jo,7\\nEva,4\\nAl,1\\nMax,7 | | error a total";
+    assert_template("name,count\n{}\n", cases);
+}

@@ -215,3 +215,48 @@ fn known_issue_deleted_row_that_returns_with_an_edit_is_published() {
     );
     peer.assert_question("a.csv", TABLE.replace(",2,", ",4,"), "withdrawn");
 }
+
+#[test]
+fn globally_unique_key_identifies_a_row_in_any_file() -> Result<()> {
+    for prefix in [
+        "1b4e28ba-2fa1-41d2-883f-0016d3cca42",
+        "https://example.org/",
+    ] {
+        let create_table = |rows: &str| {
+            let rows = rows.split(' ').map(|row| format!("{prefix}{row}\n"));
+            format!(
+                "occurrenceID,species,sensitive\n{}",
+                String::from_iter(rows)
+            )
+        };
+        let mut peer = MemoryPeer::new()?;
+        let table = create_table("1,Heron, 2,Eagle,yes 3,Orchid,");
+        peer.assert_counts("may.csv --private-rows drop", table, [2, 0]);
+        peer.withdraw_species("Orchid");
+        for (rows, expected) in [
+            ("4,Coot, 2,Eagle,", "withheld 1 row (line 3)"),
+            ("4,Coot, 3,Orchis,", "withdrawn 1 row (line 3)"),
+        ] {
+            peer.assert_question("june.csv --dataset june", create_table(rows), expected);
+        }
+        let table = create_table("4,Coot, 1,Heron,yes");
+        let notes = peer.assert_counts("june.csv --private-rows drop", table, [1, 0]);
+        assert!(notes.contains("already public") && !notes.contains("Dropped: 1"));
+    }
+    Ok(())
+}
+
+#[test]
+fn higher_last_line_publishes_the_omitted_rows_unless_they_have_moved() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "species,count\nHeron,1\nCoot,2\nSwan,3\n";
+    peer.assert_counts("a.csv --last-line 3", table, [2, 0]);
+    let moved = table.replace("Swan", "Wren,4\nSwan");
+    peer.assert_question("a.csv --last-line 5", moved, "withheld 1 row (line 5)");
+    peer.assert_counts(
+        "a.csv --last-line 5",
+        format!("{table}Wren,4\nTeal,5\n"),
+        [2, 0],
+    );
+    Ok(())
+}

@@ -20,6 +20,7 @@ use crate::comparison::{
 };
 use crate::datasets::{
     ColumnSet, Datasets, IdSet, NO_TAG, Owners, RowHashes, STREAMS_TAG, WithheldRow,
+    get_owner_list_tag,
 };
 use crate::{MIN_ROWS_PER_JOB, Question, QuestionKind, format_count};
 
@@ -122,11 +123,8 @@ impl TargetSearch<'_> {
         let tag = owner.unwrap_or(NO_TAG);
         let row = members.map(|it| RowIdentity::from_members(&it, &self.key_columns[&tag], &[]));
         let hashes = row.as_ref().map(RowHashes::from_identity);
-        let row = WithheldRow::for_record(
-            target.prefix(),
-            owner.unwrap_or(default_tag),
-            hashes.unwrap_or_default(),
-        );
+        let list_tag = owner.map_or(default_tag, get_owner_list_tag);
+        let row = WithheldRow::for_record(target.prefix(), list_tag, hashes.unwrap_or_default());
         let successor = self.request.successor;
         let retraction = Retraction { target, successor };
         ((record.timestamp(), retraction), row)

@@ -331,3 +331,16 @@ async fn dataset_is_not_reported_as_withdrawn_while_another_computer_may_have_ex
     importer.assert_species(&["Wren"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn withdrawn_row_of_stdin_stops_only_the_files_that_may_have_it() -> Result<()> {
+    let importer = Importer::start().await?;
+    get_json(importer.build_command(0, "import -").write_stdin(TABLE));
+    let command = format!("withdraw {}", importer.find_id("Heron"));
+    get_json(&mut importer.build_command(0, &command));
+    importer.assert_new_count("moths.csv", "taxon,trap\nNoctua,A\nAgrotis,B\n", 2);
+    for table in [TABLE, &TABLE.replace("Heron", "Egret")] {
+        importer.assert_question("a.csv --skip-equal-rows", table, &["you have withdrawn"]);
+    }
+    Ok(())
+}
