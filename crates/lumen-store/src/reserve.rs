@@ -21,6 +21,9 @@ const GROWTH_DIVISOR: u64 = 8;
 const WITHDRAWAL_RESERVE_DIVISOR: u64 = 8;
 /// The least space for the replacement of a state file.
 const MIN_STATE_FILE_BYTES: u64 = 16 << 10;
+/// Replaces [`MIN_STATE_FILE_BYTES`] in a store with own records. Their withdrawal adds files beside the
+/// log, and its retractions can be longer than their targets.
+const MIN_AUTHOR_FILE_BYTES: u64 = 256 << 10;
 
 /// Another program can take what is borrowed, so a borrower starts with this, and then multiplies it.
 const FIRST_BORROWING_BYTES: u64 = 64 << 10;
@@ -234,10 +237,14 @@ impl Store {
 
     fn resize_reserve(&self, record_bytes: u64) -> Result<(), StoreError> {
         let log_file_bytes = self.options.log_file_bytes;
-        let state_file_bytes = (self.other_file_bytes.load(Ordering::Relaxed))
-            .max(MIN_STATE_FILE_BYTES)
-            .min(log_file_bytes / 2);
         let catalog = self.catalog.read();
+        let min_bytes = match catalog.totals.own_record_count {
+            0 => MIN_STATE_FILE_BYTES,
+            _ => MIN_AUTHOR_FILE_BYTES,
+        };
+        let state_file_bytes = (self.other_file_bytes.load(Ordering::Relaxed))
+            .max(min_bytes)
+            .min(log_file_bytes / 2);
         // Near the quota, free space replaces the file.
         let mut max_bytes = self.get_max_reserve_bytes(&catalog, record_bytes);
         // Tombstones need no space of their own, because they shorten the next snapshot by more.

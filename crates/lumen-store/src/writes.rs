@@ -81,7 +81,14 @@ impl Store {
         records: &[VerifiedRecord],
         origin: Origin,
     ) -> Result<Vec<bool>, StoreError> {
-        self.append_with_min_room(records, origin, 0)
+        let is_first_write =
+            origin == Origin::Own && self.catalog.read().totals.own_record_count == 0;
+        let new_flags = self.append_with_min_room(records, origin, 0)?;
+        // An author needs a larger reserve, and may append nothing else before the disk is full.
+        if is_first_write {
+            self.update_reserve(0);
+        }
+        Ok(new_flags)
     }
 
     /// Like [`Self::append_records`] for replicas, but takes at most one record's bytes of
