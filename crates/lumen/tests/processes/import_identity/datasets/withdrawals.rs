@@ -344,3 +344,32 @@ async fn withdrawn_row_of_stdin_stops_only_the_files_that_may_have_it() -> Resul
     }
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "the later row stays public")]
+async fn known_issue_row_from_another_computer_is_missed_once_a_backup_has_made_it_an_own_record() {
+    let run_scenario = async {
+        let mut importer = Importer::start().await?;
+        importer.assert_new_count("a.csv", TABLE, 4);
+        importer.cluster.copy_author_key(0, 4).await?;
+        importer.cluster.wait_until_complete(TIMEOUT).await?;
+        importer.peer_index = 4;
+        let extended = format!("{TABLE}Wren,2024-05-05,5,\n");
+        importer.assert_new_count("a.csv --skip-equal-rows", &extended, 1);
+        for arguments in [
+            "export --author me --output mine.backup",
+            "import mine.backup",
+            "import a.csv --duplicate-check network",
+        ] {
+            std::fs::write(importer.directory.path().join("a.csv"), TABLE)?;
+            get_stdout(&mut importer.build_command(0, arguments));
+        }
+        let output = importer.build_command(0, "withdraw --dataset a").output()?;
+        anyhow::Ok((output.status.success(), importer.export_text()))
+    };
+    let (has_succeeded, rows) = run_scenario.await.unwrap();
+    assert!(
+        !(has_succeeded && rows.contains("Wren")),
+        "the later row stays public"
+    );
+}
