@@ -104,8 +104,11 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
                 continue;
             }
             (Ok(timestamp), WriteOutcome::Saved(_) | WriteOutcome::Pending(_))
-                if *timestamp <= bounds.end || withdraws_accepted_record(timeline, &id) =>
+                if *timestamp <= bounds.end =>
             {
+                continue;
+            }
+            (Ok(_), WriteOutcome::Pending(_)) if withdraws_accepted_record(timeline, &id) => {
                 continue;
             }
             (Ok(_), _) => Property::Admission,
@@ -151,9 +154,11 @@ pub(super) fn check_stored_records(timeline: &Timeline, report: &mut Report) {
                             )
                             .end
                 });
-                if record.is_always_refused
-                    || is_in_future && !withdraws_accepted_record(timeline, id)
-                {
+                let is_own_retraction = || {
+                    record.writes.iter().any(|it| it.0 == *peer_id)
+                        && withdraws_accepted_record(timeline, id)
+                };
+                if record.is_always_refused || is_in_future && !is_own_retraction() {
                     report.add_violation(
                         Property::Admission,
                         time,

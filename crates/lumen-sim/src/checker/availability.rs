@@ -7,7 +7,7 @@ use lumen_core::{PeerId, RecordId, Timestamp};
 use super::admission::get_timestamp_limit_bounds;
 use super::recovery::RECOVERY_DEADLINE;
 use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
-use super::{Observation, Property, REQUIRED_MACHINE_COUNT, ReadOutcome, Report, WriteOutcome};
+use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
 
 /// The share of the writes that admission control may refuse, or that a fault may delay.
 const MAX_FAILED_PERCENT: u64 = 1;
@@ -239,8 +239,9 @@ pub(super) fn check_final_reads(timeline: &Timeline, report: &mut Report) {
             peer_id,
             started_at,
             id,
-            outcome: ReadOutcome::Unavailable,
+            outcome,
         } = &event.observation
+            && outcome.lacks_quorum()
             && *started_at >= load_ended_at.saturating_add(convergence_time)
             && timeline.get_peer(peer_id).is_online_throughout(interval)
             && timeline.iter_possible_holders(id.address()).any(|peer| {
@@ -251,8 +252,9 @@ pub(super) fn check_final_reads(timeline: &Timeline, report: &mut Report) {
                         .all(|state| state.is_some())
             })
         {
-            let message =
-                format!("record {id:?} is unavailable through peer {peer_id:?} after convergence");
+            let message = format!(
+                "record {id:?} is unavailable or unconfirmed through peer {peer_id:?} after convergence"
+            );
             report.add_violation(Property::Availability, event.time, message);
         }
     }

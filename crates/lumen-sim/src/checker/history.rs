@@ -261,3 +261,13 @@ pub fn read_history(reader: impl Read) -> serde_json::Result<Vec<Event>> {
         .into_iter()
         .collect()
 }
+
+impl ReadOutcome {
+    /// Whether the answer says that no quorum has decided it.
+    pub(super) fn lacks_quorum(&self) -> bool {
+        matches!(
+            self,
+            Self::Unavailable | Self::Unconfirmed(_) | Self::UnconfirmedWithdrawal(_)
+        )
+    }
+}

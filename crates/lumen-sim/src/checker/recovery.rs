@@ -49,25 +49,28 @@ impl std::iter::Sum for FailureRate {
 struct RecoveryRequestSample {
     peer_id: PeerId,
     interval: Interval,
-    /// Where it was not saved, `unavailable` or uncovered.
+    /// Where it was not saved, `unavailable`, unconfirmed or uncovered.
     failed_ranges: Vec<AddressRange>,
 }
 
 /// A2 and A3 for reads and listings.
 pub(super) fn check_misses(timeline: &Timeline, report: &mut Report) {
-    let (mut misses, mut listings) = (Vec::new(), Vec::new());
+    let (mut misses, mut hits, mut listings) = (Vec::new(), Vec::new(), Vec::new());
     for event in &timeline.events {
         let (requests, peer_id, started_at, failed_ranges) = match &event.observation {
             Observation::Read {
                 peer_id,
                 started_at,
                 id,
-                outcome: outcome @ (ReadOutcome::NotFound | ReadOutcome::Unavailable),
+                outcome,
             } => {
-                let range = AddressRange::new(id.address(), 1);
-                let failed_range = (*outcome == ReadOutcome::Unavailable).then_some(range);
-                let failed_ranges = Vec::from_iter(failed_range);
-                (&mut misses, peer_id, started_at, failed_ranges)
+                let requests = match outcome {
+                    ReadOutcome::NotFound | ReadOutcome::Unavailable => &mut misses,
+                    _ => &mut hits,
+                };
+                let failed_range =
+                    (outcome.lacks_quorum()).then(|| AddressRange::new(id.address(), 1));
+                (requests, peer_id, started_at, Vec::from_iter(failed_range))
             }
             Observation::Listing {
                 peer_id,
@@ -89,6 +92,7 @@ pub(super) fn check_misses(timeline: &Timeline, report: &mut Report) {
         }
     }
     report.churn_misses = check_requests(timeline, "misses are unavailable", &misses, report);
+    check_requests(timeline, "hits are unconfirmed", &hits, report);
     check_requests(timeline, "listings are uncovered", &listings, report);
 }
 

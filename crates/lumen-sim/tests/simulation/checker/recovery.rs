@@ -29,6 +29,20 @@ fn add_miss(history: History, age_seconds: i64, has_failed: bool) -> History {
     history.add_event(SAVE_SECONDS + age_seconds, observation)
 }
 
+fn add_hit(history: History, age_seconds: i64, has_failed: bool) -> History {
+    let bytes = history.record.bytes().to_vec();
+    let observation = Observation::Read {
+        peer_id: get_peer_id(9),
+        started_at: get_time(SAVE_SECONDS + age_seconds),
+        id: history.record.id(),
+        outcome: match has_failed {
+            true => ReadOutcome::Unconfirmed(bytes),
+            false => ReadOutcome::Found(bytes),
+        },
+    };
+    history.add_event(SAVE_SECONDS + age_seconds, observation)
+}
+
 fn add_write(history: History, age_seconds: i64, has_failed: bool) -> History {
     let observation = Observation::Write {
         peer_id: get_peer_id(0),
@@ -63,7 +77,7 @@ fn add_pending_query(history: History, age_seconds: i64, _: bool) -> History {
 
 #[test]
 fn no_request_fails_after_the_deadline_unless_churn_has_just_taken_a_holder() {
-    for add_request in [add_miss, add_write, add_listing, add_pending_query] {
+    for add_request in [add_miss, add_hit, add_write, add_listing, add_pending_query] {
         let is_failure_wrong = |history, age_seconds| {
             add_request(history, age_seconds, true).has_violation(Property::Availability)
         };
