@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 
 use axum::Json;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use lumen_client::ClientError;
 use lumen_peer::reads::ReadError;
@@ -13,7 +13,7 @@ use lumen_peer::writes::WriteError;
 use lumen_query::QueryError;
 use lumen_store::StoreError;
 
-use super::{DecodedRetraction, ErrorDetail, ErrorResponse};
+use super::{CONFIRMED_HEADER, DecodedRetraction, ErrorDetail, ErrorResponse};
 
 /// Why a whole request failed.
 #[derive(Debug, thiserror::Error)]
@@ -30,8 +30,11 @@ pub(super) enum ApiError {
     Forbidden(&'static str),
     #[error("{0}")]
     NotFound(String),
-    #[error("{}", ClientError::Withdrawn(.0.clone()))]
-    Withdrawn(Vec<DecodedRetraction>),
+    #[error("{}", ClientError::Withdrawn(.retractions.clone()))]
+    Withdrawn {
+        retractions: Vec<DecodedRetraction>,
+        is_confirmed: bool,
+    },
     #[error("the path does not support this method")]
     MethodNotAllowed,
     #[error(
@@ -65,7 +68,7 @@ impl IntoResponse for ApiError {
             Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
-            Self::Withdrawn(_) => (StatusCode::GONE, "withdrawn"),
+            Self::Withdrawn { .. } => (StatusCode::GONE, "withdrawn"),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
             Self::PartitionSuspected(_) => (StatusCode::CONFLICT, "partition_suspected"),
             Self::PlanChanged => (StatusCode::CONFLICT, "plan_changed"),
@@ -92,6 +95,10 @@ impl IntoResponse for ApiError {
             Self::Unauthorized => {
                 Some((header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))
             }
+            Self::Withdrawn { is_confirmed, .. } => Some((
+                HeaderName::from_static(CONFIRMED_HEADER),
+                HeaderValue::from_static(if is_confirmed { "true" } else { "false" }),
+            )),
             Self::Overloaded => Some((header::RETRY_AFTER, 1.into())),
             Self::WriteOverloaded { retry_seconds } => {
                 Some((header::RETRY_AFTER, retry_seconds.into()))
@@ -108,7 +115,7 @@ impl IntoResponse for ApiError {
             status.is_client_error() && !matches!(status, StatusCode::NOT_FOUND | StatusCode::GONE);
         let closure = may_leave_body_unread.then_some([(header::CONNECTION, "close")]);
         let retractions = match self {
-            Self::Withdrawn(retractions) => retractions,
+            Self::Withdrawn { retractions, .. } => retractions,
             _ => Vec::new(),
         };
         (
@@ -125,13 +132,14 @@ impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::NotFound => Self::NotFound(error.to_string()),
-            ReadError::Withdrawn(records) | ReadError::UnconfirmedWithdrawal(records) => {
-                Self::Withdrawn(
-                    records
+            ReadError::Withdrawn(ref records) | ReadError::UnconfirmedWithdrawal(ref records) => {
+                Self::Withdrawn {
+                    retractions: records
                         .iter()
                         .filter_map(DecodedRetraction::from_record)
                         .collect(),
-                )
+                    is_confirmed: matches!(error, ReadError::Withdrawn(_)),
+                }
             }
             ReadError::Unavailable => Self::Unavailable(error.to_string()),
             ReadError::Overloaded => Self::Overloaded,
@@ -173,4 +181,16 @@ impl From<SyncError> for ApiError {
 fn full_temporary_directory_is_a_full_disk() {
     let response = ApiError::TemporaryFile(ErrorKind::StorageFull.into()).into_response();
     assert_eq!(response.status(), StatusCode::INSUFFICIENT_STORAGE);
+}
+
+#[test]
+fn withdrawn_answer_says_whether_a_quorum_has_confirmed_it() {
+    for (error, expected) in [
+        (ReadError::Withdrawn(Vec::new()), "true"),
+        (ReadError::UnconfirmedWithdrawal(Vec::new()), "false"),
+    ] {
+        let response = ApiError::from(error).into_response();
+        assert_eq!(response.status(), StatusCode::GONE);
+        assert_eq!(response.headers()[CONFIRMED_HEADER], expected);
+    }
 }
