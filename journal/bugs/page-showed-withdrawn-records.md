@@ -8,6 +8,8 @@
 
 **Fix.** The status has `withdrawn_write_count`. With the count and size of the own records it is one version, by which the look-up, the search and the datasets reload themselves. The search of the network is costly, so it is only marked as outdated. A write result `refused` means withdrawn, with or without a quorum. The log gets the final `withdrawn_count` and `refused_count`, and the slot remembers the upload that a withdrawal deleted.
 
+The query tester, a model, then found the warning of a missing quorum above a write that the page had updated to `saved`. The look-up now reads the record again at that change (`test_unconfirmed_record_is_read_again_once_its_write_is_saved`).
+
 **Not reproduced.** One withdrawal took 98 s after 5 peers were killed. With 5 of 8 killed, the search and the count took under 1 s, and the withdrawal waited its 45 s for a quorum.
 
 **Rejected.** An exact count of own records without retractions needs a new total in the index snapshot, so the page names the withdrawals beside the count.

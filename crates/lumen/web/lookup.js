@@ -63,6 +63,8 @@ export async function updateLookup(status) {
   current.isUpdating = false;
   if (write === undefined || current !== lookup) return;
   Object.assign(current, { write, withdrawnCount: status.withdrawn_write_count });
+  // A save shows that the quorum is back.
+  if (write?.status === "saved" && !current.record.is_confirmed) return loadRecord(current, current.record.id);
   if (!isWithdrawn(write)) return renderRecord(current);
   // The read names the signer and the successor, but may wait for the network.
   setChildren("lookup-result", createNotice("", WITHDRAWN_MESSAGE));

@@ -45,3 +45,15 @@ def test_record_without_a_quorum_is_marked(page, quorum, tmp_path):
     panel.get_by_role("button", name="Look up").click()
     expect(panel).to_contain_text("may have been withdrawn")
     expect(panel).to_contain_text("Otis")
+
+
+def test_unconfirmed_record_is_read_again_once_its_write_is_saved(page, quorum):
+    run_lumen(quorum[0], "pause")
+    run_lumen(quorum[0], "put", "--timeout-ms=0", input=b"nest", check=False)
+    open_page(page, quorum[0])
+    page.locator("#own-records button").first.click()
+    result = page.locator("#lookup-result")
+    expect(result).to_contain_text("may have been withdrawn")
+    run_lumen(quorum[0], "resume")
+    expect(result).to_contain_text("saved: this peer")
+    expect(result).not_to_contain_text("may have been withdrawn")
