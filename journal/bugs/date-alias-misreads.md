@@ -10,12 +10,14 @@
 | The EPSG code 4326 in `Datum` was a year. `--range Datum=` ignored the day-first rule. | The predicate did not know the field's name. |
 | `05.06.2024` was 5 June although it was imported as month-first. | Periods excluded that order in queries only. |
 
-**Fix.** Queries call the import's parser for the start and the end of a value, and a text with anything else has no date. A timestamp decides the order only if it is the reading's
-local time in some zone: that of the value, of another field, or midnight, plus a multiple of 15 minutes, plus at most 1,000 µs for identical rows.
+**Fix.** Queries call the import's parser for the start and the end of a value, and a text with anything else has no date. A timestamp decides the order only if it is on the reading's day in some zone,
+and evidently derived: a whole minute, or with the seconds of a time in any field, plus at most 1,000 µs for identical rows; or from before 2020, when nothing was published.
 
-Whole seconds were considered as the evidence, and rejected: other clients publish with such clocks. A time of publication still passes by chance, once in 900,000 if it has microseconds and is on the swapped day (arithmetic).
+The first fix demanded the exact time of the value or of a time field, in a zone of whole quarter hours. The tester of that fix, a model, found 7 documented forms that lost their order, such as the time `14h23` and Amsterdam's offset of 1935.
+The same tester found intervals such as `T10:00Z/P33D` whose end passed as a zone's name. Whole seconds alone were rejected as evidence, because other clients publish with such clocks.
+On the swapped day, a time of publication still passes by chance: once in 60,000 if it has microseconds, and once in 60 if it has only seconds (arithmetic).
 Storing the file's order in each record would be exact, but changes every payload, and helps no published one.
 
 **Cost.** A date with trailing text, such as `2024-05-20 morning`, is now counted as unusable. Holders evaluate dates, so this is part of wire version 7.
 
-**Tests.** `only_a_timestamp_that_was_derived_from_the_date_decides_its_order`, `range_on_datum_puts_the_day_first`, and 15 cases in `date_column_is_iso_8601_for_each_usual_spelling`.
+**Tests.** `only_a_timestamp_that_was_derived_from_the_date_decides_its_order`, `range_on_datum_puts_the_day_first`, and 19 cases in `date_column_is_iso_8601_for_each_usual_spelling`.

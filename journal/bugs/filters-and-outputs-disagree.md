@@ -9,7 +9,7 @@
 Aliases were resolved in four places, each by its own rule.
 
 **Fix.** Holders evaluate the exact filter, and the approximation is deleted. `ObservationFields` resolves every alias, for filters, columns and formats. A record has one position: the first of its members, geometry and properties that is valid on both axes.
-Text is composed again after lowercasing.
+A number that is no valid degree is counted as unusable, which the tester of this fix, a model, found missing. Text is composed again after lowercasing.
 
 `@species` keeps several values in a filter. With only the first, a search for a subspecies would miss every GBIF record, whose `species` is the binomial.
 

@@ -9,6 +9,9 @@
 **Fix.** A probe of the three readers found more such values: pandas refuses digits beyond 64 bits before the point, GDAL an underflow, and DuckDB a repeated name and half a surrogate pair. Each becomes a string with its JSON text, and the result counts those records.
 A timestamp before the year 1 is null in Parquet, and counted.
 
-**Limit.** DuckDB also refuses JSON whose names differ only in case, even in different records. Parquet renames those.
+The tester of that fix, a model, found two more. A NUL made GDAL drop the next CSV row, and is now U+FFFD. pyarrow refuses the column `__filename`, which now gets an underscore.
+
+**Open.** DuckDB refuses JSON whose names differ only in case, even in different records, and pyarrow a field that is a number in one and text in another. A stream cannot rename a field for a later record; Parquet has neither fault.
+pyogrio, but not its Arrow reader, fails on a GeoJSON property that looks like an impossible date.
 
 **Tests.** `only_values_that_break_a_reader_become_text` and `odd_values_become_text_and_are_counted`.

@@ -8,8 +8,9 @@
 
 **Fix.** A record fills the cells that have a column, and keeps its whole payload in `record_payload_text` if one is missing. The result counts such records.
 Each record divides a weight of 1 among its fields, and the heaviest fields get the columns. Plain frequency was the first idea, but 2,000 plots of a matrix would then displace `species` of 200 observations.
+The tester of that fix, a model, then displaced `species` with 1,100 records of one field each, so the authors now take turns.
 The number of tracked fields is bounded. After an eviction, a field that seems new is text, because its earlier values are unknown.
 
 **Cost.** One addition per field.
 
-**Test.** `wide_records_leave_the_usual_columns_to_the_others`.
+**Tests.** `wide_records_leave_the_usual_columns_to_the_others` and `no_author_takes_the_columns_of_another_or_of_pyarrow`.

@@ -10,8 +10,9 @@ use crate::dates::{DateOrder, OFFSET_SECONDS, parse_local_time, parse_zone, stri
 
 /// The years 0, 1 and 9999 are placeholders.
 const KNOWN_YEARS: std::ops::Range<i16> = 2..9999;
-/// The offset of every time zone in use is a multiple of this.
-const OFFSET_STEP_US: i64 = 15 * 60 * 1_000_000;
+const MINUTE_US: i64 = 60_000_000;
+/// In 2020. No earlier timestamp is a time of publication.
+const MIN_PUBLICATION_US: i64 = 1_600_000_000_000_000;
 /// An import dates identical rows one microsecond apart. Beyond this many, a timestamp is no evidence.
 const MAX_ROW_OFFSET_US: i64 = 1000;
 
@@ -53,10 +54,10 @@ impl DateSpan {
         // The end of an interval omits the leading parts that it shares with the start.
         let [date_text, end_word] =
             [start_text, end_text].map(|it| it.split(['T', ' ']).next().unwrap_or(it));
-        let has_no_date = end_word.contains(':') || end_word == end_text && !end_word.contains('-');
+        // Two digits can be a day or an hour, and the day's span includes the other reading.
+        let has_no_date = end_word.contains(':')
+            || end_word == end_text && !end_word.contains('-') && end_word.len() > 2;
         let last = if start_time.is_some() && has_no_date {
-            // Two digits can be a day, an hour or a minute.
-            let end_text = Some(end_text).filter(|it| it.len() > 2)?;
             let (_, end_time) = Self::parse_single(&format!("{date_text}T{end_text}"), order)?;
             match end_time < start_time {
                 true => start.last.tomorrow().ok()?,
@@ -80,34 +81,25 @@ impl DateSpan {
         let ([first, last], time, zone_text) = parse_local_time(text, order)?;
         // The local calendar needs no offset, so a name is not looked up: peers have different databases.
         let is_name = zone_text.starts_with(|it: char| it.is_alphabetic() || it == '[')
-            && !zone_text.contains(char::is_whitespace);
+            && zone_text
+                .chars()
+                .all(|it| it.is_alphabetic() || "/_-[]".contains(it));
         let is_whole = is_name || parse_zone(zone_text, &TimeZone::UTC).is_some();
         (is_whole && KNOWN_YEARS.contains(&first.year())).then_some((Self { first, last }, time))
     }
 
-    /// How far `time` on the first day is ahead of `timestamp_us`, as the offset of a zone would be.
-    fn compute_offset_us(&self, time: Time, timestamp_us: i64) -> Option<i64> {
-        let local = TimeZone::UTC.to_timestamp(self.first.to_datetime(time));
-        local.ok()?.as_microsecond().checked_sub(timestamp_us)
-    }
-
-    /// Whether an import has evidently derived `timestamp_us` from `time` on the first day, in any zone.
-    /// A time of publication can be on that day too, but has arbitrary minutes and microseconds.
-    pub(crate) fn starts_at(&self, time: Time, timestamp_us: i64) -> bool {
-        self.compute_offset_us(time, timestamp_us)
-            .is_some_and(|offset_us| {
-                let row_offset_us =
-                    (OFFSET_STEP_US - offset_us.rem_euclid(OFFSET_STEP_US)) % OFFSET_STEP_US;
-                let offset_seconds = i32::try_from(offset_us / 1_000_000);
-                row_offset_us <= MAX_ROW_OFFSET_US
-                    && offset_seconds.is_ok_and(|it| OFFSET_SECONDS.contains(&it))
-            })
-    }
-
-    /// Whether `timestamp_us` can be on the first day in some zone. This only saves work.
-    pub(crate) fn is_near(&self, timestamp_us: i64) -> bool {
-        let offset_us = self.compute_offset_us(Time::midnight(), timestamp_us);
-        offset_us.is_some_and(|it| it.unsigned_abs() < 2 * 86_400_000_000)
+    /// Whether `timestamp_us` is on the first day in some zone.
+    pub(crate) fn starts_near(&self, timestamp_us: i64) -> bool {
+        let Ok(timestamp) = jiff::Timestamp::from_microsecond(timestamp_us) else {
+            return false;
+        };
+        let midnight = self.first.to_datetime(Time::midnight());
+        let seconds = midnight
+            .duration_until(TimeZone::UTC.to_datetime(timestamp))
+            .as_secs();
+        let [min_offset, max_offset] =
+            [OFFSET_SECONDS.start(), OFFSET_SECONDS.end()].map(|it| i64::from(*it));
+        (-max_offset..86_400 - min_offset).contains(&seconds)
     }
 
     /// The shortest span that includes both.
@@ -127,6 +119,14 @@ impl DateSpan {
     pub(crate) fn overlaps(self, other: Self) -> bool {
         self.first <= other.last && other.first <= self.last
     }
+}
+
+/// Whether an import has evidently derived `timestamp_us` from a date, with a whole minute or with the
+/// seconds of `time`. A time of publication has arbitrary seconds and microseconds.
+pub(crate) fn is_derived_timestamp(timestamp_us: i64, time: Time) -> bool {
+    let fraction_us = Time::midnight().duration_until(time).as_micros() as i64 % MINUTE_US;
+    timestamp_us < MIN_PUBLICATION_US
+        || (timestamp_us - fraction_us).rem_euclid(MINUTE_US) <= MAX_ROW_OFFSET_US
 }
 
 /// ISO 8601: a day, a month, a year or an interval of days.

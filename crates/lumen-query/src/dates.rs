@@ -218,6 +218,10 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
         _ if text.contains('/') => return TimeZone::get(text.trim_matches(['[', ']'])).ok(),
         _ => return None,
     };
+    // A bracket must not hide the end of an interval.
+    if suffix.contains("]/") || suffix.contains(")/") {
+        return None;
+    }
     let name = suffix.split(['[', '(']).next()?.trim_end();
     (suffix == word || !name.contains(is_digit) && split_meridiem(name).is_none()).then_some(zone)
 }

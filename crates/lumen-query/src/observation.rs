@@ -4,8 +4,10 @@
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
+use jiff::civil::Time;
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::date_span::is_derived_timestamp;
 use crate::dates::{DateOrder, split_time};
 use crate::field::{
     DATE_ALIAS, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS, find_in_members, strip_name,
@@ -102,7 +104,7 @@ impl<'a> ObservationFields<'a> {
     }
 
     /// The first whole position of the members, the geometry and the properties. Without one, each axis
-    /// has its first valid value, or else its first text.
+    /// has its first valid value, or else its first text that is no number.
     fn get_coordinates(&self) -> &[Option<&'a RawValue>; 2] {
         self.coordinates.get_or_init(|| {
             let sources = || {
@@ -115,13 +117,16 @@ impl<'a> ObservationFields<'a> {
                     parse_degrees(it, axis).map(|_| it)
                 })
             };
-            let is_scalar = |value: &&RawValue| {
-                !value.get().starts_with(['[', '{']) && !is_missing(&get_cell_text(value))
+            let is_text = |value: &&RawValue| {
+                let text = get_cell_text(value);
+                !text.starts_with(['[', '{'])
+                    && !is_missing(&text)
+                    && parse_finite_number(&text).is_none()
             };
             let find_axis = |axis: usize| {
                 sources().find_map(|it| find_degrees(it, axis)).or_else(|| {
                     sources().find_map(|(members, paths)| {
-                        find_in_paths(members, paths[axis], &|it| Some(it).filter(is_scalar))
+                        find_in_paths(members, paths[axis], &|it| Some(it).filter(is_text))
                     })
                 })
             };
@@ -162,14 +167,9 @@ impl<'a> ObservationFields<'a> {
             (Some(first), Some(second)) if first != second => [first, second],
             (first, second) => return first.or(second),
         };
-        let (date_text, time, _) = split_time(text.trim())?;
-        let is_source = |days: &DateSpan| match time {
-            Some(time) => days.starts_at(time, self.timestamp_us),
-            None => {
-                days.starts_at(jiff::civil::Time::midnight(), self.timestamp_us)
-                    || self.has_time_field(days)
-            }
-        };
+        let (date_text, ..) = split_time(text.trim())?;
+        let is_source =
+            |days: &DateSpan| days.starts_near(self.timestamp_us) && self.has_derived_timestamp();
         let name = path.rsplit('.').next().unwrap_or(path);
         let has_day_first =
             strip_name(DAY_FIRST_NAME, name) == Some("") || date_text.matches('.').count() == 2;
@@ -178,15 +178,14 @@ impl<'a> ObservationFields<'a> {
             .or(Some(readings[0].join(readings[1])))
     }
 
-    /// Whether the timestamp is the first of `days` at a time that another field has.
-    fn has_time_field(&self, days: &DateSpan) -> bool {
+    /// Whether the timestamp is a whole minute, or has the seconds of a time in any field.
+    fn has_derived_timestamp(&self) -> bool {
+        let is_source = |time: &Time| is_derived_timestamp(self.timestamp_us, *time);
         let find_time = |members: &Members| {
-            members.iter_cells().find_map(|(_, text)| {
-                let (date_text, time, _) = split_time(text.trim())?;
-                time.filter(|it| date_text.is_empty() && days.starts_at(*it, self.timestamp_us))
-            })
+            (members.iter_cells())
+                .find_map(|(_, text)| split_time(text.trim())?.1.filter(is_source))
         };
-        days.is_near(self.timestamp_us) && self.find_in_objects(find_time).is_some()
+        is_source(&Time::midnight()) || self.find_in_objects(find_time).is_some()
     }
 }
 

@@ -57,6 +57,16 @@ fn date_column_is_iso_8601_for_each_usual_spelling() {
             "2024-05-31/2024-06-01",
         ),
         (r#""eventDate":"2024-05-31 22:00 CEST""#, "2024-05-31"),
+        (r#""eventDate":"2024-05-17T10:00:00Z/P33D""#, ""),
+        (r#""eventDate":"2024-05-17T10:00Z/..""#, ""),
+        (
+            r#""eventDate":"2024-05-17T10:00+02:00[Europe/Paris]/2024-06-19""#,
+            "",
+        ),
+        (
+            r#""eventDate":"2024-05-17T10:00/19""#,
+            "2024-05-17/2024-05-19",
+        ),
         (r#""eventDate":"2024-W18""#, "2024-04-29/2024-05-05"),
         (r#""year":"2024","month":"-9","day":"-9""#, "2024"),
         (r#""date":"2024 -9 -9""#, ""),
@@ -125,12 +135,13 @@ fn each_field_has_its_own_count_of_missing_values() {
         r#"{"order":"Odonata","lat":"50,5"}"#,
         r#"{"order":"Diptera","lat":"50°45'N"}"#,
         r#"{"order":"NA","lat":7}"#,
+        r#"{"order":"Diptera","lat":5650000}"#,
         r#"{"Orde":"Odonata","lat":7}"#,
         "text",
     ] {
         filter.match_and_count(payload.as_bytes(), 0, &mut counts);
     }
-    let expected = [("@latitude".into(), 2), ("order".into(), 3)];
+    let expected = [("@latitude".into(), 3), ("order".into(), 3)];
     assert_eq!(filter.name_missing_counts(&counts), expected.into());
 }
 
@@ -147,10 +158,30 @@ fn only_a_timestamp_that_was_derived_from_the_date_decides_its_order() {
             370 * MINUTE_US,
             "2024-05-03",
         ),
+        (
+            r#""date":"05/03/2024 00:00","time":"14h23""#,
+            863 * MINUTE_US,
+            "2024-05-03",
+        ),
+        (
+            r#""date":"05/03/2024","at":"2024-05-03T06:10:07""#,
+            370 * MINUTE_US + 7_000_000,
+            "2024-05-03",
+        ),
+        // Midnight in Amsterdam, whose offset was 0:19:32.
+        (
+            r#""date":"05/03/1935""#,
+            -1_093_997_972_000_000 - MAY_3_2024_US,
+            "1935-05-03",
+        ),
         // Times of publication.
         (r#""date":"05/03/2024""#, 720 * MINUTE_US + 345_678, both),
-        (r#""date":"05/03/2024""#, 727 * MINUTE_US, both),
-        (r#""date":"05/03/2024 6:10""#, 720 * MINUTE_US, both),
+        (r#""date":"05/03/2024""#, 727 * MINUTE_US + 13_000_000, both),
+        (
+            r#""date":"05/03/2024 6:10:07""#,
+            720 * MINUTE_US + 8_000_000,
+            both,
+        ),
     ] {
         let payload = format!("{{{members}}}");
         let row = columns.project_payload(payload.as_bytes(), MAY_3_2024_US + offset_us);

@@ -45,12 +45,22 @@ fn encode_rows(table: &ExportTable, entries: Vec<Bytes>) -> anyhow::Result<Vec<u
 /// Prefixes an apostrophe to each part of `text` that a spreadsheet could evaluate. One that does not split
 /// at commas sees no opening quote, and so starts a cell after each of [`CELL_BOUNDARIES`].
 fn escape_formula(text: Cow<'_, str>) -> Cow<'_, str> {
+    // GDAL ends a line at a NUL, and then drops the next row.
+    let text = match text.contains('\0') {
+        true => text.replace('\0', "\u{fffd}").into(),
+        false => text,
+    };
     let inner_starts = text
         .match_indices(CELL_BOUNDARIES)
         .filter_map(|(index, boundary)| {
             // Where this boundary is the separator, the other one is part of the cell.
             let is_end = |it: char| boundary.starts_with(it) || matches!(it, '\r' | '\n');
-            is_formula(text[index + 1..].split(is_end).next()?).then_some(index + 1)
+            let part = text[index + 1..].split(is_end).next()?;
+            // The last part continues with the quotes and the next cell, which a sign alone takes as its operand.
+            let is_open_sign = index + 1 + part.len() == text.len()
+                && part.trim_end().ends_with(['+', '-'])
+                && is_formula(&format!("{part}A"));
+            (is_formula(part) || is_open_sign).then_some(index + 1)
         });
     let starts = Vec::from_iter(
         is_formula(&text)
@@ -88,7 +98,7 @@ mod tests {
     #[test]
     fn only_formulas_are_escaped() {
         for formula in [
-            "=1+1", "+A1", "-2+3", "@SUM(A1)", "\0=1", "-inf", "--1", "＝1",
+            "=1+1", "+A1", "-2+3", "@SUM(A1)", "\u{1}=1", "-inf", "--1", "＝1",
         ] {
             assert_eq!(escape_formula(formula.into()), format!("'{formula}"));
         }
@@ -99,6 +109,8 @@ mod tests {
             ("a; @b\t\"=1;-5", "a;' @b\t'\"=1;-5"),
             // With the comma as the separator, the whole text is one formula.
             ("-1\n+A1", "'-1\n'+A1"),
+            ("x;-;+", "x;-;'+"),
+            ("a\0b", "a\u{fffd}b"),
             ("-\nA1", "'-\nA1"),
         ] {
             assert_eq!(escape_formula(text.into()), expected);

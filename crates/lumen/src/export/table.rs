@@ -1,7 +1,7 @@
 //! The view of records as a table. Its columns depend on all records, so those are first stored as a stream.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::BufRead;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use indexmap::IndexMap;
 pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
-use lumen_core::Record;
+use lumen_core::{PublicKey, Record};
 use lumen_query::{ColumnType, Columns, Members, TypeInference};
 use rayon::prelude::*;
 
@@ -25,6 +25,13 @@ const MAX_CSV_COLUMN_COUNT: usize = 16_384 - METADATA_COLUMNS.len() - OPAQUE_COL
 const MAX_PARQUET_COLUMN_COUNT: usize = 1024;
 /// Beyond this many distinct fields, the lighter half is forgotten.
 const MAX_FIELD_COUNT: usize = 2 * MAX_CSV_COLUMN_COUNT;
+/// pyarrow adds these itself, and refuses a file that has one.
+const ARROW_COLUMNS: [&str; 4] = [
+    "__filename",
+    "__fragment_index",
+    "__batch_index",
+    "__last_in_fragment",
+];
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
 /// The approximate size of the rows that one thread encodes at a time.
 pub(super) const JOB_BYTES: usize = 256 << 10;
@@ -38,6 +45,8 @@ struct TableColumn {
     inference: TypeInference,
     /// Each record divides a weight of 1 among its fields, so that a wide matrix displaces no usual column.
     weight: f64,
+    /// The author of the first record with the field.
+    author: Option<PublicKey>,
 }
 
 /// The columns of a format that has rows.
@@ -124,6 +133,7 @@ impl ExportTable {
             let index = self.find_column(&name, index).unwrap_or_else(|| {
                 let column = TableColumn {
                     declared_type: self.has_evicted_field.then_some(ColumnType::Text),
+                    author: Some(record.author()),
                     ..TableColumn::default()
                 };
                 self.columns.insert_full(name.into(), column).0
@@ -139,9 +149,17 @@ impl ExportTable {
         }
     }
 
+    /// The authors take turns, so that none uses up the columns of the others.
     fn retain_heaviest_columns(&mut self, max_count: usize) {
         let mut indexes = Vec::from_iter(0..self.columns.len());
         indexes.sort_by(|&a, &b| (self.columns[b].weight).total_cmp(&self.columns[a].weight));
+        let mut column_counts = HashMap::<_, usize>::new();
+        let mut turns = vec![0; indexes.len()];
+        for &index in &indexes {
+            let count = column_counts.entry(self.columns[index].author).or_default();
+            (turns[index], *count) = (*count, *count + 1);
+        }
+        indexes.sort_by_key(|&index| turns[index]);
         let mut is_kept = vec![false; indexes.len()];
         (indexes.into_iter().take(max_count)).for_each(|index| is_kept[index] = true);
         let mut is_kept = is_kept.into_iter();
@@ -219,6 +237,9 @@ impl ExportTable {
             ignores_case: self.format == ExportFormat::Parquet,
             keys: HashSet::new(),
         };
+        if self.format == ExportFormat::Parquet {
+            header.keys.extend(ARROW_COLUMNS.map(String::from));
+        }
         metadata.for_each(|&name| header.append_column(name.into(), ColumnType::Text));
         header.columns[TIMESTAMP_COLUMN_INDEX].1 = ColumnType::Integer;
         for (name, column) in &self.columns {
@@ -335,6 +356,23 @@ impl ExportTable {
         }
         (cells, has_all_fields)
     }
+}
+
+#[test]
+fn no_author_takes_the_columns_of_another_or_of_pyarrow() {
+    let mut table = ExportTable::new(ExportFormat::Parquet, None).unwrap();
+    let mut add_payload = |seed, payload: String| {
+        let key = lumen_core::SecretKey::from_bytes([seed; 32]);
+        let timestamp = lumen_core::Timestamp(0);
+        table.add_record(
+            &lumen_core::VerifiedRecord::sign(&key, timestamp, payload.as_bytes()).unwrap(),
+        );
+    };
+    (0..1100).for_each(|index| add_payload(1, format!(r#"{{"time {index}":1}}"#)));
+    add_payload(2, r#"{"species":"Pica","__filename":"a"}"#.into());
+    let columns = table.limit_columns().build_header(|name| name).columns;
+    let last_names = columns.iter().rev().take(2).map(|it| &it.0);
+    assert!(last_names.eq(["__filename_", "species"]));
 }
 
 #[test]
