@@ -416,13 +416,18 @@ impl Comparison<'_> {
                 Skipped | Summary => row.hashes.content,
                 _ => row.hashes.digest,
             };
+            let mut hashes = row.hashes;
+            // The key of a published row would pass for the release of this one.
+            if self.keys.contains_key(&hashes.key) {
+                hashes.key = 0;
+            }
             WithheldRow {
                 dataset_tag,
                 reason: row.reason,
                 is_expected: dataset_tag != STREAMS_TAG,
                 copy_count: rows.get_rows(copy_hash).len() as u64,
                 record_hash: 0,
-                hashes: row.hashes,
+                hashes,
             }
         })
     }

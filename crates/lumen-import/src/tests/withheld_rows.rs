@@ -260,3 +260,41 @@ fn higher_last_line_publishes_the_omitted_rows_unless_they_have_moved() -> Resul
     );
     Ok(())
 }
+
+#[test]
+fn private_row_with_the_key_of_a_public_one_stays_withheld() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "occurrenceID,species,sensitive\n1,Heron,\n1,Eagle,yes\n";
+    peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+    peer.assert_counts("a.csv", table, [0, 0]);
+    peer.assert_question(
+        "a.csv",
+        table.replace("1,Eagle,yes", "2,Eagle,"),
+        "no longer has 1 row",
+    );
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_edited_row_that_another_replaces_after_the_last_line_is_published() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts(
+        "a.csv --last-line 2",
+        "species,count\nHeron,1\nEagle,2\n",
+        [1, 0],
+    );
+    let table = "species,count\nHeron,1\nEagle,3\nOwl,4\n";
+    peer.assert_question("a.csv --last-line 3", table, "no longer has 1 row");
+}
+
+#[test]
+#[should_panic(expected = "the row is public")]
+fn known_issue_row_that_is_public_without_a_source_is_reported_as_dropped() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "species,sensitive\nHeron,\nEagle,\n";
+    peer.assert_counts("a.csv", table, [2, 0]);
+    let command = "a.csv --source ann --replace --private-rows drop";
+    let notes = peer.assert_counts(command, table.replace("Eagle,", "Eagle,yes"), [1, 0]);
+    assert!(!notes.contains("Dropped: 1"), "the row is public");
+}
