@@ -66,3 +66,13 @@ Each case has two executions that the reader cannot tell apart. In one, `not_fou
 | A record whose only copies were offline during a recovery | They never return. | It ends when a holder is `complete`, or with the author's audit. That starts with a start, the end of an isolation or the return of a quorum, and otherwise every 4 minutes. |
 
 Witnesses of each neighbor's log length, as 0.2.0 had, detect some of the second case, but only while a witness with a later length is reachable. In the execution above none is, so the promise could not change. They were not rebuilt.
+
+## Two costs that the tester of this change met
+
+Both are on real processes, and 0.3.0 had neither. Each is the price of one of its wrong answers.
+
+**One holder of a mistaken recovery ends the majority's quorum**, if the recovery's other voters are off at the heal. It lasts until they return, or until another `lumen recover`.
+The majority cannot tell that from a correct recovery whose voters have grown, saved records and gone offline. With 2 voters, one intact voter does have every record, but its restart may be an image, and two halves could each join another lineage.
+
+**The upgrade ends the quorum of a sole voter that is not the founder**, which 0.3.0 made of any 2 machines. Sparing the first start after the migration would spare every restored backup of 0.3.0 too, since each is migrated.
+The second machine is no witness: it has never voted, so it may have been offline while the voters grew.

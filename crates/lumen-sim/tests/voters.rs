@@ -829,3 +829,33 @@ fn recovery_abandons_no_record_that_a_slow_clock_takes_for_a_future_one() {
         });
     }
 }
+
+#[test]
+fn founder_hands_its_vote_to_no_single_peer_at_a_shutdown() {
+    for machines in [&[0, 0][..], &[0, 1], &[0, 0, 1]] {
+        run_simulation(36, async |simulation| {
+            let mut peers = Vec::new();
+            for machine in machines {
+                peers.push(simulation.add_peer(*machine).await);
+            }
+            sleep(SETTLING_DURATION).await;
+            let started_at = tokio::time::Instant::now();
+            peers[0].shut_down().await;
+            assert!(
+                started_at.elapsed() < Duration::from_secs(5),
+                "{machines:?}"
+            );
+            if peers.len() == 3 {
+                assert_exact_reads(&simulation, &peers[2], &[]).await;
+            }
+            for peer in &peers[1..] {
+                peer.shut_down().await;
+            }
+            for peer in &peers {
+                peer.start().await;
+            }
+            sleep(SETTLING_DURATION).await;
+            assert_exact_reads(&simulation, &peers[1], &[]).await;
+        });
+    }
+}

@@ -370,9 +370,10 @@ impl Planner {
                 limit_departing_voters(view, &mut chosen, is_ring_stopping);
                 let is_resigning =
                     self.is_resigning && remove_resigning_voter(&mut chosen, ledger.peer_id());
-                // Two voters tolerate no failure, but only the founder can restart as a sole voter.
-                if history.is_founding() && chosen.len() == 2 {
-                    chosen.retain(|it| it.is_voter);
+                // Only the founder can restart as a sole voter, and two voters tolerate no failure either.
+                let other_count = chosen.iter().filter(|it| !it.is_voter).count();
+                if history.is_founding() && other_count < 2 && !self.is_resigning {
+                    chosen = vec![&candidates[0]];
                 }
                 let mut voters =
                     Vec::from_iter(chosen.iter().map(|it| (it.peer_id, it.machine_id.clone())));

@@ -147,3 +147,51 @@ fn read_that_has_met_a_future_copy_confirms_no_absence() {
         assert_eq!(result, Err(lumen_peer::reads::ReadError::Unavailable));
     });
 }
+
+/// A founder with one member signs writes a day ahead, and restarts with a correct clock. Then 4 peers join.
+fn check_joins_after_fast_writes(has_recovery: bool) {
+    run_simulation(7, async |simulation| {
+        let peers = simulation.add_peers(if has_recovery { 4 } else { 2 }).await;
+        sleep(HEAL_TIMEOUT).await;
+        peers[2..].iter().for_each(SimulatedPeer::kill);
+        let (author, clock) = (&peers[0], simulation.get_clock(peers[0].machine()));
+        author.kill();
+        clock.set_offset_us(DAY_US);
+        author.start().await;
+        sleep(HEAL_TIMEOUT).await;
+        if has_recovery {
+            author.force_recovery().await;
+        }
+        let writing = author.call_peer(async |peer| {
+            let write =
+                |it: usize| peer.write_payload(it.to_string().into(), None, Duration::from_secs(1));
+            futures::future::join_all((0..40).map(write)).await
+        });
+        writing.await.unwrap();
+        author.shut_down().await;
+        clock.set_offset_us(0);
+        author.start().await;
+        for _ in 0..4 {
+            simulation.add_peer(simulation.allocate_machine()).await;
+        }
+        sleep(2 * HEAL_TIMEOUT).await;
+        let status = author.peer().get_status();
+        assert_eq!(status.pending_write_count, 40);
+        assert_eq!(
+            status.min_voter_count, 6,
+            "the new peers do not vote everywhere"
+        );
+    });
+}
+
+#[test]
+fn writes_of_a_founder_with_a_fast_clock_keep_no_peer_from_voting() {
+    check_joins_after_fast_writes(false);
+}
+
+/// A change of voters under the fast clock raises the timestamp bound, so the author's votes include its writes.
+#[test]
+#[should_panic(expected = "the new peers do not vote everywhere")]
+fn known_issue_writes_of_one_of_two_voters_with_a_fast_clock_keep_no_peer_from_voting() {
+    check_joins_after_fast_writes(true);
+}
