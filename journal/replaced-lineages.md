@@ -72,6 +72,7 @@ Witnesses of each neighbor's log length, as 0.2.0 had, detect some of the second
 Both are on real processes, and 0.3.0 had neither. Each is the price of one of its wrong answers.
 
 **One holder of a mistaken recovery ends the majority's quorum**, if the recovery's other voters are off at the heal. It lasts until they return, or until another `lumen recover`.
+The migration revives such a recovery if 0.3.0 had made it dormant, with the same effect.
 The majority cannot tell that from a correct recovery whose voters have grown, saved records and gone offline. With 2 voters, one intact voter does have every record, but its restart may be an image, and two halves could each join another lineage.
 
 **The upgrade ends the quorum of a sole voter that is not the founder**, which 0.3.0 made of any 2 machines. Sparing the first start after the migration would spare every restored backup of 0.3.0 too, since each is migrated.

@@ -102,6 +102,18 @@ impl VoterHistory {
     }
 }
 
+impl HistoryMap {
+    /// The histories without the lineages that another of their own has replaced.
+    pub fn omit_replaced_lineages(&self) -> Self {
+        let omit_replaced = |history: &VoterHistory| {
+            history.select_lineages(|it| !history.replaces_branch(it, &history.branches()[it]))
+        };
+        self.iter()
+            .map(|(range, it)| (range, omit_replaced(it)))
+            .collect()
+    }
+}
+
 /// What a requester knows of the lineages of its operation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RequiredLineages {

@@ -859,3 +859,36 @@ fn founder_hands_its_vote_to_no_single_peer_at_a_shutdown() {
         });
     }
 }
+
+#[test]
+fn one_recovery_ends_the_block_by_a_mistaken_one_whose_voter_is_gone() {
+    for operator_index in [0, 6] {
+        run_simulation(37, async |simulation| {
+            let records = start_ring(&simulation, 8).await;
+            let peers = simulation.get_peers();
+            let machines = peers[6..].iter().map(SimulatedPeer::machine);
+            (simulation.network()).partition_machines(machines, Direction::Both);
+            sleep(SETTLING_DURATION).await;
+            peers[6].force_recovery().await;
+            peers[7].kill();
+            simulation.network().heal_partitions();
+            while peers[6]
+                .peer()
+                .get_neighbors()
+                .iter()
+                .filter(|it| it.peer_id() != peers[7].peer_id())
+                .count()
+                < 6
+                || peers[0].peer().get_neighbors().len() < 6
+            {
+                sleep(Duration::from_millis(100)).await;
+            }
+            peers[operator_index].force_recovery().await;
+            sleep(SETTLING_DURATION).await;
+            for peer in &peers[..7] {
+                assert_eq!(peer.peer().get_status().state, ChunkState::Complete);
+            }
+            assert_exact_reads(&simulation, &peers[6], &records).await;
+        });
+    }
+}

@@ -40,7 +40,7 @@ impl Reconfiguration {
     /// Probes the voters of `range`, which should not be much longer than a slice.
     pub async fn inspect_range(&self, range: AddressRange) -> Vec<MissingQuorum> {
         let voting = &self.services.voting;
-        let mut tally = voting.create_tally(Rule::Probe, &[range]);
+        let mut tally = voting.create_holder_probe(range).await;
         // A pause of this peer ends a probe like the silence of all voters.
         if !voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await || tally.lacks_voters() {
             voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
@@ -57,7 +57,7 @@ impl Reconfiguration {
 
     pub(super) async fn probe_range(&self, range: AddressRange) -> Tally {
         let voting = &self.services.voting;
-        let mut tally = voting.create_tally(Rule::Probe, &[range]);
+        let mut tally = voting.create_holder_probe(range).await;
         voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
         tally
     }

@@ -9,7 +9,7 @@ use futures::future::join;
 use futures::stream::FuturesUnordered;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
-use lumen_quorum::{HistoryMap, Lineage, VoterHistory};
+use lumen_quorum::{HistoryMap, Lineage};
 use lumen_store::{AddressLog, Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::{Instant, timeout};
@@ -140,15 +140,9 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
 /// The present voters of the addresses that have had a recovery. They deny a record that it has
 /// abandoned until a quorum of them has it again.
 fn select_recovered_voters(histories: &HistoryMap) -> HistoryMap {
-    let select_present = |history: &VoterHistory| {
-        history.select_lineages(|it| {
-            it.is_recovery() && !history.replaces_branch(it, &history.branches()[it])
-        })
-    };
-    (histories
-        .iter()
-        .map(|(range, history)| (range, select_present(history))))
-    .collect()
+    (histories.omit_replaced_lineages().iter())
+        .map(|(range, history)| (range, history.select_lineages(|it| it.is_recovery())))
+        .collect()
 }
 
 /// The lineages of the addresses whose voter history is known.

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
 use lumen_net::NetError;
-use lumen_quorum::{HistoryMap, Ledger, Rule};
+use lumen_quorum::{HistoryMap, Ledger, Rule, Tally};
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Voting;
 use crate::membership::{Freshness, PeerRecord};
@@ -30,6 +30,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The mean interval of the exchanges over the whole slice, by which lineages meet after a heal.
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(120);
+/// A holder that has died is listed for a while, and must not delay a probe by a whole timeout.
+const HOLDER_STAMP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Coalesces bursts of changes of the ledger.
 const ORIGIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -91,6 +93,26 @@ impl Voting {
     /// current voters at once. Returns their stamps, merged.
     pub async fn refresh_histories(self: &Arc<Self>, ranges: &[AddressRange]) -> HistoryMap {
         self.exchange_histories(ranges, false).await
+    }
+
+    /// Starts a probe of `range` that needs every lineage of any online holder, unless that is replaced.
+    /// Otherwise the first quorum would end it before a stamp shows the lineage that blocks other peers.
+    pub async fn create_holder_probe(self: &Arc<Self>, range: AddressRange) -> Tally {
+        let mut stamps = self.create_tally(Rule::Probe, &[range]);
+        let duration = HOLDER_STAMP_TIMEOUT + compute_saturation_margin(&self.network);
+        let holders = timeout(duration, self.list_holders(&[range], Freshness::Cached)).await;
+        let holders = holders.into_iter().flatten().flatten();
+        let requests = holders.map(|holder| {
+            let peer_id = holder.peer_id();
+            timeout(duration, self.request_stamps(holder, &stamps))
+                .map(move |it| Some((peer_id, it.ok()??)))
+        });
+        for (peer_id, ballot) in join_all(requests).await.into_iter().flatten() {
+            stamps.add_ballot(peer_id, &ballot);
+        }
+        let mut tally = self.create_tally(Rule::Probe, &[range]);
+        tally.add_histories(&stamps.histories().omit_replaced_lineages());
+        tally
     }
 
     /// With `sends_updates`, a holder whose history is behind is sent the own.
