@@ -3,7 +3,7 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
-use crate::dates::DateOrder;
+use crate::dates::{DateOrder, parse_local_time};
 use crate::decimal::Decimal;
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS};
 use crate::filter::Condition;
@@ -158,8 +158,10 @@ fn parse_range(text: &str) -> Result<(Field, Predicate), QueryError> {
 }
 
 /// Accepts only `YYYY`, `YYYY-MM` and `YYYY-MM-DD`, so that no bound is ambiguous or has an ignored time.
+/// A year that is a placeholder in a record is a valid bound.
 fn parse_iso_date(text: &str) -> Option<DateSpan> {
-    DateSpan::parse(text, DateOrder::DayFirst)
+    let ([first, last], ..) = parse_local_time(text.trim(), DateOrder::DayFirst)?;
+    Some(DateSpan { first, last })
         .filter(|days| days.to_string() == text.trim() && !text.contains('/'))
 }
 

@@ -198,3 +198,12 @@ fn range_on_datum_puts_the_day_first() {
         Some(true)
     );
 }
+
+#[test]
+fn placeholder_year_is_a_valid_bound() {
+    for range in ["@date=0001..", "@date=0001-01-01..9999-12-31"] {
+        let filter = build_filter(&[range], &[]).unwrap();
+        assert_eq!(evaluate_filter(&filter, r#"{"date":"2024"}"#), Some(true));
+        assert_eq!(evaluate_filter(&filter, r#"{"date":"0001-01-01"}"#), None);
+    }
+}

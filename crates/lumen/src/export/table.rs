@@ -149,7 +149,7 @@ impl ExportTable {
         }
     }
 
-    /// The authors take turns, so that none uses up the columns of the others.
+    /// In each turn, an author's fields get at most half of the columns, so that none uses up those of the others.
     fn retain_heaviest_columns(&mut self, max_count: usize) {
         let mut indexes = Vec::from_iter(0..self.columns.len());
         indexes.sort_by(|&a, &b| (self.columns[b].weight).total_cmp(&self.columns[a].weight));
@@ -157,7 +157,7 @@ impl ExportTable {
         let mut turns = vec![0; indexes.len()];
         for &index in &indexes {
             let count = column_counts.entry(self.columns[index].author).or_default();
-            (turns[index], *count) = (*count, *count + 1);
+            (turns[index], *count) = (*count / (max_count / 2), *count + 1);
         }
         indexes.sort_by_key(|&index| turns[index]);
         let mut is_kept = vec![false; indexes.len()];
@@ -373,6 +373,23 @@ fn no_author_takes_the_columns_of_another_or_of_pyarrow() {
     let columns = table.limit_columns().build_header(|name| name).columns;
     let last_names = columns.iter().rev().take(2).map(|it| &it.0);
     assert!(last_names.eq(["__filename_", "species"]));
+}
+
+#[test]
+fn fields_of_all_records_keep_their_columns_among_many_authors() {
+    let mut table = ExportTable::new(ExportFormat::Parquet, None).unwrap();
+    for index in 0..1200_usize {
+        let shared_members = String::from_iter((0..14).map(|it| format!(r#""shared {it}":1,"#)));
+        let payload = format!(r#"{{{shared_members}"own {index}":1}}"#);
+        let key = lumen_core::SecretKey::from_bytes([(index / 8) as u8; 32]);
+        let timestamp = lumen_core::Timestamp(0);
+        table.add_record(
+            &lumen_core::VerifiedRecord::sign(&key, timestamp, payload.as_bytes()).unwrap(),
+        );
+    }
+    let columns = table.limit_columns().columns;
+    let shared_names = columns.keys().filter(|it| it.starts_with("shared"));
+    assert_eq!(shared_names.count(), 14);
 }
 
 #[test]
