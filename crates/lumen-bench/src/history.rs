@@ -105,6 +105,24 @@ pub enum Entry {
         started_at: Timestamp,
         has_left: bool,
     },
+    /// A read and a listing of a record that started after its retraction was saved.
+    WithdrawalChecked {
+        peer_id: PeerId,
+        id: RecordId,
+        saved_at: Timestamp,
+        read: WithdrawalAnswer,
+        listing: WithdrawalAnswer,
+    },
+}
+
+/// What an answer about a withdrawn record has.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WithdrawalAnswer {
+    Retraction,
+    Record,
+    Neither,
+    /// It is an error, or says that no quorum has confirmed it.
+    Unconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

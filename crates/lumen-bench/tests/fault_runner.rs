@@ -34,6 +34,7 @@ fn promises_hold_under_process_and_disk_faults() -> anyhow::Result<()> {
         "/catch_ups/verified/count",
         "/convergence/converged/count",
         "/agreeing_round_count",
+        "/withdrawn_answer_count",
         "/judged_peers/Durability/judged",
         "/judged_peers/Convergence/judged",
     ] {

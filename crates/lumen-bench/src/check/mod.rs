@@ -8,6 +8,7 @@ mod run;
 mod shards;
 #[cfg(test)]
 mod tests;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 use std::fs::File;

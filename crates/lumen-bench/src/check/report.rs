@@ -13,6 +13,7 @@ use super::archive::ArchiveReport;
 use super::replicas::{self, CatchUps, Convergence, FinalStates, HolderCoverage};
 use super::requests::{Activity, Durations, get_start_time};
 use super::run::Run;
+use super::withdrawals::check_withdrawals;
 use crate::history::{Entry, Usage};
 
 const PERIOD_SECONDS: i64 = 10;
@@ -42,6 +43,7 @@ pub(super) struct RunReport {
     formation: Durations,
     catch_ups: CatchUps,
     archive: ArchiveReport,
+    withdrawn_answer_count: usize,
     convergence: Convergence,
     outside_partitions: Activity,
     during_partitions: Activity,
@@ -148,6 +150,7 @@ impl RunReport {
             .collect();
         Self {
             archive: ArchiveReport::new(run, &mut violations),
+            withdrawn_answer_count: check_withdrawals(run, &mut violations),
             violations,
             peers_without_convergence_verdict: judged_peers
                 .iter_peers_without_verdict(Property::Convergence)
@@ -216,6 +219,10 @@ impl RunReport {
             format_items(&self.catch_ups.incomplete_peers)
         );
         self.archive.print_text();
+        println!(
+            "Right answers about withdrawn records: {}",
+            self.withdrawn_answer_count
+        );
         for (title, outcomes) in [
             ("Listings", &self.listings),
             ("Exports", &self.exports),

@@ -12,7 +12,7 @@ use super::report::RunReport;
 use super::run::Run;
 use super::shards::check_shards;
 use super::{ExternalFaults, MachineSet};
-use crate::history::{Entry, ReadResponse, WriteResponse, truncate_peer_id};
+use crate::history::{Entry, ReadResponse, WithdrawalAnswer, WriteResponse, truncate_peer_id};
 use crate::plan::{Plan, RecordGenerator, format_machine_name};
 use crate::summary::{Inspection, RecordTable, Summary};
 
@@ -519,5 +519,27 @@ fn leave_needs_copies_on_four_other_machines() {
         network.add_entry(author_index, time, entry);
         let properties = network.find_violated_properties();
         assert_eq!(properties.contains(&Property::Leave), copy_count < 4);
+    }
+}
+
+#[test]
+fn confirmed_answer_without_a_saved_retraction_is_a_violation() {
+    use WithdrawalAnswer::*;
+    for (read, listing, expected) in [
+        (Retraction, Unconfirmed, &[][..]),
+        (Record, Retraction, &[Property::Retraction]),
+        (Unconfirmed, Neither, &[Property::Retraction]),
+    ] {
+        let mut network = IdealNetwork::new();
+        let saved_at = network.plan.get_load_end();
+        let entry = Entry::WithdrawalChecked {
+            peer_id: get_peer_id(7),
+            id: lumen_core::RecordId([1; 32]),
+            saved_at,
+            read,
+            listing,
+        };
+        network.add_entry(7, saved_at, entry);
+        assert_eq!(network.find_violated_properties(), expected);
     }
 }

@@ -8,6 +8,7 @@ mod observed_peer;
 mod reads;
 mod schedule;
 mod slot;
+mod withdrawals;
 mod writes;
 
 use std::cell::{Cell, RefCell};
@@ -27,6 +28,7 @@ use lumen_sim::checker::{DiskInspector, Observation};
 
 use self::loading::{ArchiveArguments, Loader};
 use self::schedule::FaultSchedule;
+use self::withdrawals::WithdrawalIds;
 use crate::history::{Entry, History, SyncUsage, Usage};
 use crate::network::{
     AddressPlan, MAX_RELAY_COUNT, NetworkArguments, ShapedNetwork, Tunnel, namespace,
@@ -140,6 +142,7 @@ struct Machine {
     /// `None` with `--listen`.
     network: Option<ShapedNetwork>,
     generator: RecordGenerator,
+    withdrawal_ids: WithdrawalIds,
     /// `None` without an archive.
     loader: Option<Loader>,
     history: History,
@@ -258,6 +261,7 @@ impl Machine {
         let planned_offset_ms = arguments.plan.draw_clock_offset_ms(arguments.machine_index);
         Ok(Self {
             generator: RecordGenerator::new(&arguments.plan),
+            withdrawal_ids: WithdrawalIds::generate(&arguments.plan),
             loader: (arguments.archive.archive_record_count)
                 .map(|count| Loader::new(count, &arguments.plan, arguments.peer_count)),
             history,
@@ -301,6 +305,7 @@ impl Machine {
             tokio::try_join!(
                 writes::send_writes(self),
                 writes::query_unresolved_writes(self),
+                withdrawals::send_withdrawals(self),
                 reads::send_reads(self),
                 reads::probe_rounds(self),
                 listings::request_listings(self),
@@ -331,7 +336,8 @@ impl Machine {
         }
     }
 
-    fn record_entry(&self, entry: Entry) -> anyhow::Result<()> {
+    fn record_entry(&self, mut entry: Entry) -> anyhow::Result<()> {
+        self.withdrawal_ids.remove_from_entry(&mut entry);
         writes::track_unresolved_write(&mut self.unresolved_writes.borrow_mut(), &entry);
         self.history.append_entry(get_true_time(), &entry)
     }

@@ -126,7 +126,7 @@ fn record_that_is_withdrawn_between_two_scans_of_its_address_is_replaced() {
         let pairs = (records.iter().zip(&retractions))
             .filter(|(record, retraction)| record.id().0[4] >= 0xc0 && retraction.id().0[4] < 0x60);
         for (index, (record, retraction)) in pairs.take(10).enumerate() {
-            let foreign = (0..1500)
+            let foreign = (0..10_000)
                 .map(|_| sign_retraction(&simulation.create_key(), record).to_unmatched_form());
             let stored = Vec::from_iter(foreign.chain([record.clone()]));
             append_records(&peers[1..], &stored);
