@@ -113,6 +113,8 @@ plant_bug offer-trusts-retraction 'test handoff_delivers_a_record_that_refutes_i
     lumen-peer/src/replication/session/offers.rs 'selection.withdrawn.is_empty()' true
 plant_bug restore-after-recovery 'test recovered_minority_without_records_restores_no_retraction' \
     lumen-peer/src/writes/restoration.rs 'Lineage::is_recovery' '|_: &Lineage| false'
+plant_bug compaction-takes-whole-reserve 'test failed_compaction_leaves_the_reserve_for_withdrawals' \
+    lumen-store/src/reserve.rs 'length.saturating_sub(kept_bytes)' length
 plant_bug address-in-several-snapshots 'test record_that_is_withdrawn_between_two_scans' \
     lumen-peer/src/reads/listing_step.rs 'query.scope.first_id..=next.last_id' 'first_id..=next.last_id'
 plant_bug step-ends-inside-address 'test address_that_exceeds_a_step_has_no_withdrawn_record' \

@@ -117,7 +117,7 @@ pub(super) fn measure_catch_ups(run: &Run, faults: &ExternalFaults) -> CatchUps 
             && started_at > run.plan.get_load_start()
             && !faults.is_partitioned_during(started_at..time)
             && let Some(peer) = run.peers.get(&truncate_peer_id(peer_id))
-            && let Some(inspection) = peer.find_inspection_after(time)
+            && let Some(inspection) = peer.find_catch_up_inspection(time)
         {
             catch_ups.max_fetched_record_count =
                 catch_ups.max_fetched_record_count.max(fetched_record_count);

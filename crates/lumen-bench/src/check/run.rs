@@ -94,6 +94,14 @@ impl PeerHistory {
         })
     }
 
+    /// The inspection of the catch-up that ended at `time`. `None` if the disk was lost before it.
+    pub fn find_catch_up_inspection(&self, time: Timestamp) -> Option<&Inspection> {
+        self.find_inspection_after(time).filter(|inspection| {
+            !(self.iter_observations(time..inspection.time))
+                .any(|observation| matches!(observation, Observation::DiskLost { .. }))
+        })
+    }
+
     pub fn find_inspection_after(&self, time: Timestamp) -> Option<&Inspection> {
         self.inspections
             .iter()

@@ -343,7 +343,7 @@ impl Shard<'_> {
     /// Adds the inspection that followed the catch-up in `interval`, for the ranges that the peer
     /// cannot have released meanwhile.
     fn add_catch_up(&mut self, peer: &PeerHistory, interval: &Range<Timestamp>) {
-        let Some(inspection) = (peer.find_inspection_after(interval.end))
+        let Some(inspection) = (peer.find_catch_up_inspection(interval.end))
             .filter(|_| interval.start > self.run.plan.get_load_start())
         else {
             return;

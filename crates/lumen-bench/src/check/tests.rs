@@ -543,3 +543,27 @@ fn confirmed_answer_without_a_saved_retraction_is_a_violation() {
         assert_eq!(network.find_violated_properties(), expected);
     }
 }
+
+#[test]
+fn catch_up_is_unjudged_if_the_machine_was_destroyed_before_its_inspection() {
+    let mut network = IdealNetwork::new();
+    let id = RecordGenerator::new(&network.plan).generate_id(RECORD_INDEX);
+    let peer_index = get_holder_index(id.address(), HOLDER_COUNT - 1);
+    let (peer_id, time) = (get_peer_id(peer_index), network.plan.get_load_end());
+    let entry = Entry::CaughtUp {
+        peer_id,
+        started_at: time,
+        fetched_record_count: 0,
+    };
+    network.add_entry(peer_index, time, entry);
+    let (mut summaries, machine_index) = (network.build_summaries(), peer_index % MACHINE_COUNT);
+    let summary = &mut summaries[machine_index as usize];
+    (summary.entries).retain(|(_, entry)| !matches!(entry, Entry::Finished));
+    (summary.inspections, summary.end_time) = (Vec::new(), time);
+    let faults = ExternalFaults {
+        destroyed_machines: MachineSet([machine_index].into()),
+        ..ExternalFaults::default()
+    };
+    let report = build_report_with_faults(summaries, &faults);
+    assert!(!list_violated_properties(&report).contains(&Property::CatchUp));
+}

@@ -88,7 +88,7 @@ pub(super) async fn send_withdrawals(machine: &Machine) -> anyhow::Result<()> {
         time
     };
     let due_times = stream::iter(times).then(wait_until_due).map(Ok);
-    (due_times.try_for_each_concurrent(None, |time| withdraw_record(time))).await
+    (due_times.try_for_each_concurrent(None, withdraw_record)).await
 }
 
 async fn withdraw_and_check(
