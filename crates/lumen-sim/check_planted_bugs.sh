@@ -108,11 +108,11 @@ plant_bug hit-without-quorum 'test complete_holder_that_lags_returns_no_withdraw
 plant_bug vote-for-vanished-record 'test record_that_is_withdrawn_during_a_scan_is_replaced' \
     lumen-peer/src/reads/scan.rs 'AddressRange::new(it, 1)' 'AddressRange::new(it, 0)'
 plant_bug known-target-refutes-nothing 'test listing_has_no_retraction_that_its_target_refutes' \
-    lumen-peer/src/reads/listing_step.rs 'scan.add_records(scan.last_id, next.records);' ''
+    lumen-peer/src/reads/listing_step.rs 'scan.add_records(scan.last_id, next.records)' '()'
 plant_bug offer-trusts-retraction 'test handoff_delivers_a_record_that_refutes_its_retraction' \
     lumen-peer/src/replication/session/offers.rs 'selection.withdrawn.is_empty()' true
 plant_bug restore-after-recovery 'test recovered_minority_without_records_restores_no_retraction' \
-    lumen-peer/src/writes/restoration.rs 'Lineage::is_recovery' '|_: &Lineage| false'
+    lumen-peer/src/writes/restoration.rs 'has_recovery(&histories) || has_recovery(voting.get_ledger().histories())' false
 plant_bug compaction-takes-whole-reserve 'test failed_compaction_leaves_the_reserve_for_withdrawals' \
     lumen-store/src/reserve.rs 'length.saturating_sub(kept_bytes)' length
 plant_bug address-in-several-snapshots 'test record_that_is_withdrawn_between_two_scans' \
@@ -153,7 +153,7 @@ find_evidence() {
     local fault pattern command seed seeds=0..100
     read -r fault pattern <<< "${detectors[$1]}"
     if [[ $fault == test ]]; then
-        command=(cargo test "${packages[@]}" --lib --test simulation --test voters "$pattern")
+        command=(cargo test "${packages[@]}" --lib --test simulation --test store --test voters "$pattern")
         ! PLANTED_BUG=$1 "${command[@]}" &> output.txt && "${command[@]}" &> output.txt && echo "test $pattern"
     else
         command=(target/release/lumen-sim run --fault "$fault" --alone)
