@@ -97,21 +97,26 @@ impl Comparison<'_> {
     }
 
     /// `--private-rows drop` also omits a row whose flag is unclear, but only a clear one withdraws its record.
+    /// In a dataset of an earlier release, even that can be a cell that nobody has changed.
     pub(super) fn ask_about_unclear_marks(&self, plan: &ImportPlan) -> Option<Question> {
+        let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
+        let is_migrated =
+            (settings.get_stored_dataset()).is_some_and(|it| it.layout_hash.is_none());
         let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
-        let rows = withdrawals.filter_map(|it| {
-            self.file
-                .details
-                .dropped_rows
-                .get(it.0.dropped_index? as usize)
-        });
-        let marks =
-            Vec::from_iter(rows.filter_map(|it| Some((&it.location, it.unclear_mark.as_ref()?))));
-        let (location, mark) = marks.first()?;
-        Some(QuestionKind::PrivateData.ask(format!(
-            "--replace would withdraw {location} only because {mark} (such rows: {}). To withdraw them, start that cell with yes or no, or delete the row. If the column is no flag, rename it or name it in --drop-columns",
-            marks.len()
-        )))
+        let indexes = withdrawals.filter_map(|it| Some(it.0.dropped_index? as usize));
+        let indexes = indexes.filter(|&index| is_migrated || rows[index].unclear_mark.is_some());
+        let indexes = Vec::from_iter(BTreeSet::from_iter(indexes));
+        let first_row = &rows[*indexes.first()?];
+        let cause = (first_row.unclear_mark.as_deref())
+            .unwrap_or("this release recognizes more marks than the one that published them");
+        let message = format!(
+            "--replace would withdraw {} as private: {cause}. If a column is no flag, rename it",
+            self.describe_dropped_rows(&indexes)
+        );
+        let names = settings.extend_forget_list(PUBLISHED_ROWS);
+        let question = QuestionKind::PrivateData.ask(message);
+        (!settings.is_forgotten(PUBLISHED_ROWS))
+            .then(|| question.with_choice("Withdraw those rows", "forget", names))
     }
 
     /// An earlier `--private-columns include` was an answer about whole columns, and about the

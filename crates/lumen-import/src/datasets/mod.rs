@@ -73,7 +73,7 @@ pub struct Dataset {
     /// The result of [`Datasets::sum_unsigned_records`] when it started, or when the user last answered for
     /// those records. Unless they equal a row, they are taken for the rows of other files.
     pub unlogged_record_sum: u64,
-    /// Identifies the columns by which the withheld rows were last located.
+    /// Identifies the columns by which the withheld rows were last located. `None` until the first import after its migration.
     pub layout_hash: Option<u64>,
     /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.
     pub answered_withdrawal_sum: u64,

@@ -40,7 +40,7 @@ pub const WITHHELD_ROWS: &str = "withheld-rows";
 pub const WITHDRAWN_ROWS: &str = "withdrawn-rows";
 /// The value of `--forget` for the records that have a row's key, but belong to another file.
 pub const FOREIGN_RECORDS: &str = "foreign-records";
-/// The value of `--forget` for the published rows that are now hidden.
+/// The value of `--forget` for the published rows that are now hidden, or not clearly marked.
 pub const PUBLISHED_ROWS: &str = "published-rows";
 /// The value of `--forget` for the published columns that are now hidden.
 pub const PUBLISHED_COLUMNS: &str = "published-columns";

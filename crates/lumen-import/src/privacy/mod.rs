@@ -136,7 +136,7 @@ impl<'a> PrivacyFilter<'a> {
         self.hidden_columns.iter().any(|other| other == name)
     }
 
-    /// Returns whether the cell stays. A clear mark counts even if its column is dropped.
+    /// Returns whether the cell stays. A mark counts even if its column is dropped.
     pub fn filter_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let has_context = self.is_hidden(name) || findings.has_telephone_label;
         let (Value::Text(text), false) = (value, has_context) else {
@@ -158,17 +158,14 @@ impl<'a> PrivacyFilter<'a> {
     fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let is_hidden = self.is_hidden(name);
         let role = get_column_role(name);
-        let is_named = self.drop_list.match_column(name);
         if findings.mark.as_deref().is_none_or(is_unclear_mark) {
             let mark = match value {
                 Value::Text(text) => find_row_mark([(name, text)]),
+                // The member can be a detail, as the date of a consent is.
                 Value::Nested(json) => (role.has_marked_member(json, 0))
-                    .then(|| format!("column {name:?} is {}", format_excerpt(json))),
+                    .then(|| format!("column {name:?} is {}{UNCLEAR_MARK}", format_excerpt(json))),
             };
-            // Naming a column in `--drop-columns` says that it has values, and is no flag.
-            let is_ignored =
-                |mark: &String| is_unclear_mark(mark) && (findings.mark.is_some() || is_named);
-            if let Some(mark) = mark.filter(|mark| !is_ignored(mark)) {
+            if let Some(mark) = mark.filter(|it| findings.mark.is_none() || !is_unclear_mark(it)) {
                 findings.mark = Some(mark);
             }
         }
@@ -180,7 +177,8 @@ impl<'a> PrivacyFilter<'a> {
                 "column {name:?} is {code}, which can be a code for restricted access. If it is a distance, add its unit to the name"
             ));
         }
-        let mut is_dropped = is_named || self.options.withheld_columns.contains(name);
+        let mut is_dropped =
+            self.drop_list.match_column(name) || self.options.withheld_columns.contains(name);
         let is_private_column = is_hidden || role.is_private();
         let is_private = !is_dropped
             && match value {
@@ -271,9 +269,9 @@ impl<'a> PrivacyFilter<'a> {
                 notes.push(format!("Dropped: {private_rows}."));
                 let mut examples = self.private_rows.descriptions.iter();
                 let example = examples.find(|it| is_unclear_mark(it));
-                notes.extend(example.map(|it| {
-                    format!("Check: {it}. If that column is no flag, name it in --drop-columns.")
-                }));
+                notes.extend(
+                    example.map(|it| format!("Check: {it}. If that column is no flag, rename it.")),
+                );
             }
             Some(Inclusion::Include) => inclusions.push(private_rows),
             None => {

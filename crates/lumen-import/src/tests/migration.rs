@@ -107,6 +107,28 @@ fn skipped_private_and_withdrawn_rows_stay_withheld() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn first_replacement_asks_before_it_withdraws_a_private_row() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let command = "a.csv --private-rows drop --drop-columns access/public";
+    let table = "species,access/public\nKite,yes\nOrchid,yes\n";
+    peer.assert_counts(command, table, [2, 0]);
+    let records = peer.records.clone();
+    let dataset = json!({
+        "name": "a",
+        "tag": 2_679_016_445_u32,
+        "options": {"private_rows": "drop"},
+        "columns": ["species"],
+        "dropped_columns": ["access/public"],
+    });
+    write_old_dataset(&mut peer, dataset, &records, 1)?;
+    // Release 0.3.0 took this column for no flag.
+    let table = table.replace("Orchid,yes", "Orchid,no");
+    peer.assert_question("a.csv --replace", &table, "recognizes more marks");
+    peer.assert_counts("a.csv --replace --forget published-rows", table, [0, 1]);
+    Ok(())
+}
+
 /// The dataset `k` has withdrawn the row with the key 2. Its latest import had `source`.
 fn create_peer_with_withdrawn_key(source: Option<&str>) -> Result<MemoryPeer> {
     let mut peer = MemoryPeer::new()?;

@@ -191,12 +191,25 @@ fn flag_without_a_clear_answer_withdraws_no_record() -> Result<()> {
     let command = "a.csv --replace --private-rows drop";
     peer.assert_question(command, create_table("verbal"), "is no known permission");
     peer.assert_counts(command, create_table("no (nest)"), [0, 1]);
-    let table = "species,permission\nSwan,verbal\nCoot,no\n";
-    peer.assert_counts(
-        "b.csv --private-rows drop --drop-columns permission",
-        table,
-        [1, 0],
+    let table = "occurrenceID,species,permission\n2,Stork,refused\n";
+    peer.assert_counts(&format!("{command} --forget published-rows"), table, [0, 1]);
+    let create_json = |consent: &str| format!(r#"{{"occurrenceID":7,"consent":{consent}}}"#);
+    peer.assert_counts("b.jsonl", create_json("true"), [1, 0]);
+    peer.assert_question(
+        "b.jsonl --replace --private-rows drop",
+        create_json(r#"{"given":true,"date":"2024-05-01"}"#),
+        "is no known permission",
     );
+    Ok(())
+}
+
+#[test]
+fn dropped_flag_withholds_its_row_on_every_import() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "species,publish\nSwan,No thanks\nCoot,yes\n";
+    let command = "a.csv --private-rows drop --drop-columns publish";
+    peer.assert_counts(command, table, [1, 0]);
+    peer.assert_counts("a.csv --replace", table, [0, 0]);
     Ok(())
 }
 
