@@ -10,4 +10,4 @@
 
 **Tests.** `globally_unique_key_identifies_a_row_in_any_file`.
 
-**Cost.** Such a file with private rows reads all own records. Keys such as `A-17` still count only beside an equal row.
+**Cost.** Such a file with private rows reads all own records. Keys such as `A-17` still count only beside an equal row. A UUID that names a station recurs in each day's file, and causes needless questions; the tester of this fix, a model, found that (`known_issue_station_uuid_as_a_key_is_taken_for_one_observation`).

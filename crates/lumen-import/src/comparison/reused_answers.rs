@@ -12,8 +12,23 @@ impl Comparison<'_> {
     pub(super) fn ask_about_hidden_rows(&self, plan: &ImportPlan) -> Option<Question> {
         let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
         let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
-        let indexes = withdrawals.filter_map(|it| Some(it.0.dropped_index? as usize));
-        let indexes = BTreeSet::from_iter(indexes.filter(|&index| rows[index].is_hidden));
+        let (mut indexes, mut has_missing_row) = (BTreeSet::new(), false);
+        for (row, _) in withdrawals {
+            indexes.extend(row.dropped_index.map(|index| index as usize));
+            has_missing_row |= row.dropped_index.is_none() && row.identity.key.is_none();
+        }
+        // Without a key, a missing row can be one that was edited and is newly hidden.
+        if has_missing_row {
+            let digests = settings
+                .withheld_list
+                .rows
+                .iter()
+                .map(|it| it.hashes.digest);
+            let digests = foldhash::HashSet::from_iter(digests);
+            let is_new = |index: &usize| !digests.contains(&rows[*index].identity.digest);
+            indexes.extend((0..rows.len()).filter(is_new));
+        }
+        indexes.retain(|&index| rows[index].is_hidden);
         let indexes = Vec::from_iter(indexes);
         let message = format!(
             "--replace would withdraw {} only because the sheet hides them, as a filter does. To keep them public, clear the filter, show them and save the file",
@@ -50,7 +65,7 @@ impl Comparison<'_> {
     pub(super) fn ask_about_other_tables(&self, plan: &ImportPlan) -> Option<Question> {
         let settings = self.settings;
         if plan.withdrawals.is_empty()
-            || !settings.omits_imported_table()
+            || settings.list_omitted_tables().is_empty()
             || settings.is_forgotten(OTHER_TABLES)
         {
             return None;

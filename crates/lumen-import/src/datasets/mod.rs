@@ -58,8 +58,8 @@ pub struct Dataset {
     dropped_columns: BTreeSet<String>,
     /// The columns that some of several tables hide, each with the tables that publish it.
     table_columns: BTreeMap<String, BTreeSet<String>>,
-    /// Whether it may have rows from a table that its `--table` does not select.
-    has_other_tables: bool,
+    /// See [`Settings::list_omitted_tables`].
+    omitted_tables: BTreeSet<String>,
     /// The content hashes of the rows that `--keep-lines` has named.
     kept_rows: Vec<u64>,
     /// The rows of `--skip-lines`. Version 1 has their hashes instead.

@@ -399,16 +399,21 @@ impl Settings {
         }))
     }
 
-    /// Whether the dataset may have rows of the same source from a table that `--table` does not select.
-    pub fn omits_imported_table(&self) -> bool {
+    /// The tables that `--table` does not select, and from which the dataset may have rows of the same source.
+    /// The empty name stands for all tables of the file.
+    pub fn list_omitted_tables(&self) -> BTreeSet<String> {
         let tables = &self.options.table;
-        let dataset = self.get_stored_dataset().filter(|_| !tables.is_empty());
-        dataset.is_some_and(|dataset| {
-            let earlier = dataset.parse_options().unwrap_or_default();
-            let is_covered =
-                !earlier.table.is_empty() && earlier.table.iter().all(|it| tables.contains(it));
-            dataset.has_other_tables || !is_covered && earlier.source == self.options.source
-        })
+        let Some(dataset) = self.get_stored_dataset().filter(|_| !tables.is_empty()) else {
+            return BTreeSet::new();
+        };
+        let mut names = dataset.omitted_tables.clone();
+        let earlier = dataset.parse_options().unwrap_or_default();
+        if earlier.source == self.options.source {
+            names.extend(earlier.table.is_empty().then(String::new));
+            names.extend(earlier.table);
+        }
+        names.retain(|name| !tables.contains(name));
+        names
     }
 
     pub fn get_dataset_tag(&self) -> u32 {
@@ -543,7 +548,10 @@ impl Settings {
     ) -> io::Result<Dataset> {
         let mut dataset = self.dataset.clone().unwrap_or_default();
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
-        dataset.has_other_tables = self.omits_imported_table() && !self.is_forgotten(OTHER_TABLES);
+        dataset.omitted_tables = match self.is_forgotten(OTHER_TABLES) {
+            true => BTreeSet::new(),
+            false => self.list_omitted_tables(),
+        };
         dataset.options = self.options.to_map();
         let names = format!("{REUSED_OPTIONS} {LINE_LIST_OPTIONS}");
         dataset.options.retain(|name, _| is_listed(&names, name));

@@ -143,6 +143,9 @@ fn reused_option_withdraws_no_row_that_a_filter_hides() -> Result<()> {
         &filtered,
         "1 row (row 3) only because the sheet hides",
     );
+    let edited = create_single_sheet(&create_sheet(&table.replace("Stork,3", "Stork,4")));
+    let edited = replace_xml(&edited, r#"<row r="3""#, r#"<row r="3" hidden="1""#);
+    peer.assert_question("a.xlsx --replace", &edited, "as a filter does");
     peer.assert_counts("a.xlsx", &filtered, [0, 0]);
     let extended = create_single_sheet(&create_sheet(&format!("{table}\nSwan,2,no")));
     peer.assert_counts("a.xlsx", extended, [1, 0]);
@@ -178,6 +181,35 @@ fn replace_with_one_table_withdraws_the_rows_of_another_only_after_a_question() 
         [0, 3],
     );
     peer.assert_counts(replacement, create_file(""), [0, 1]);
+    Ok(())
+}
+
+#[test]
+fn replace_with_every_imported_table_asks_no_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let create_file = |june_table| create_two_sheets(&create_sheet(BIRD_TABLE), june_table);
+    let file = create_file("species,lat,lon\nFinch,51.5,5.1\nWren,52,5");
+    peer.assert_counts("a.xlsx --dataset d --table May", &file, [3, 0]);
+    peer.assert_counts("a.xlsx --dataset d --table June --append", &file, [2, 0]);
+    peer.assert_counts(
+        "a.xlsx --dataset d --table May --table June --replace",
+        create_file("species,lat,lon\nFinch,51.5,5.1"),
+        [0, 1],
+    );
+    Ok(())
+}
+
+#[test]
+fn row_that_stays_hidden_does_not_stop_the_withdrawal_of_another() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let create_file = |table| {
+        let workbook = create_single_sheet(&create_sheet(table));
+        replace_xml(&workbook, r#"<row r="2""#, r#"<row r="2" hidden="1""#)
+    };
+    let file = create_file("species,count\nEagle,1\nHeron,5\nStork,3");
+    peer.assert_counts("a.xlsx --private-rows drop", file, [2, 0]);
+    let file = create_file("species,count\nEagle,1\nHeron,5");
+    peer.assert_counts("a.xlsx --replace", file, [0, 1]);
     Ok(())
 }
 

@@ -217,6 +217,20 @@ fn known_issue_deleted_row_that_returns_with_an_edit_is_published() {
 }
 
 #[test]
+#[should_panic(expected = "withheld")]
+fn known_issue_station_uuid_as_a_key_is_taken_for_one_observation() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let create_table = |first_row, second_row| {
+        let prefix = "1b4e28ba-2fa1-41d2-883f-0016d3cca42";
+        format!("station,species,sensitive\n{prefix}1,{first_row}\n{prefix}2,{second_row}\n")
+    };
+    let command = "monday.csv --key station --private-rows drop";
+    peer.assert_counts(command, create_table("Heron,", "Eagle,yes"), [1, 0]);
+    let command = "tuesday.csv --key station --dataset tuesday";
+    peer.assert_counts(command, create_table("Coot,", "Swan,"), [2, 0]);
+}
+
+#[test]
 fn globally_unique_key_identifies_a_row_in_any_file() -> Result<()> {
     for prefix in [
         "1b4e28ba-2fa1-41d2-883f-0016d3cca42",
