@@ -33,10 +33,9 @@ impl Comparison<'_> {
             .or(self.ask_about_foreign_records(plan))
             .or(self.ask_about_hidden_columns(plan))
             .or(self.ask_about_changes(plan)?)
-            .or(self.ask_about_unclear_marks(plan))
             .or(self.ask_about_reused_omissions(plan))
             .or(self.ask_about_other_tables(plan))
-            .or(self.ask_about_hidden_rows(plan))
+            .or(self.ask_about_published_rows(plan))
             .or(self.ask_about_unlocated_rows(plan));
         let Some(mut question) = question else {
             return Ok(());

@@ -7,9 +7,26 @@ use crate::datasets::{OTHER_TABLES, PUBLISHED_COLUMNS, PUBLISHED_ROWS, RowHashes
 use crate::{Question, QuestionKind, format_count, format_names};
 
 impl Comparison<'_> {
+    /// One answer covers both kinds of row, so one question names both.
+    pub(super) fn ask_about_published_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let causes = [
+            self.describe_unclear_marks(plan),
+            self.describe_hidden_rows(plan),
+        ];
+        let message = Vec::from_iter(causes.into_iter().flatten()).join("\n");
+        let names = self.settings.extend_forget_list(PUBLISHED_ROWS);
+        (!message.is_empty() && !self.settings.is_forgotten(PUBLISHED_ROWS)).then(|| {
+            (QuestionKind::PrivateData.ask(message)).with_choice(
+                "Withdraw those rows",
+                "forget",
+                names,
+            )
+        })
+    }
+
     /// A filter hides rows for a moment. That suffices to omit them, but a withdrawal is final. A script
     /// always passes `--private-rows drop`, so that is no answer.
-    pub(super) fn ask_about_hidden_rows(&self, plan: &ImportPlan) -> Option<Question> {
+    fn describe_hidden_rows(&self, plan: &ImportPlan) -> Option<String> {
         let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
         let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
         let (mut indexes, mut has_missing_row) = (BTreeSet::new(), false);
@@ -34,10 +51,7 @@ impl Comparison<'_> {
             "--replace would withdraw {} only because the sheet hides them, as a filter does. To keep them public, clear the filter, show them and save the file",
             self.describe_dropped_rows(&indexes)
         );
-        let names = settings.extend_forget_list(PUBLISHED_ROWS);
-        let question = QuestionKind::PrivateData.ask(message);
-        (!indexes.is_empty() && !settings.is_forgotten(PUBLISHED_ROWS))
-            .then(|| question.with_choice("Withdraw the hidden rows", "forget", names))
+        (!indexes.is_empty()).then_some(message)
     }
 
     /// A column is also hidden for a moment, but the dataset would drop it from all later imports.
@@ -113,13 +127,14 @@ impl Comparison<'_> {
 
     /// `--private-rows drop` also omits a row whose flag is unclear, but only a clear one withdraws its record.
     /// In a dataset of an earlier release, even that can be a cell that nobody has changed.
-    pub(super) fn ask_about_unclear_marks(&self, plan: &ImportPlan) -> Option<Question> {
+    fn describe_unclear_marks(&self, plan: &ImportPlan) -> Option<String> {
         let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
-        let is_migrated =
-            (settings.get_stored_dataset()).is_some_and(|it| it.layout_hash.is_none());
+        let is_migrated = (settings.get_stored_dataset()).is_some_and(|it| !it.has_checked_marks);
         let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
         let indexes = withdrawals.filter_map(|it| Some(it.0.dropped_index? as usize));
-        let indexes = indexes.filter(|&index| is_migrated || rows[index].unclear_mark.is_some());
+        let indexes = indexes.filter(|&index| {
+            is_migrated && !rows[index].is_hidden || rows[index].unclear_mark.is_some()
+        });
         let indexes = Vec::from_iter(BTreeSet::from_iter(indexes));
         let first_row = &rows[*indexes.first()?];
         let cause = (first_row.unclear_mark.as_deref())
@@ -128,10 +143,7 @@ impl Comparison<'_> {
             "--replace would withdraw {} as private: {cause}. If a column is no flag, rename it",
             self.describe_dropped_rows(&indexes)
         );
-        let names = settings.extend_forget_list(PUBLISHED_ROWS);
-        let question = QuestionKind::PrivateData.ask(message);
-        (!settings.is_forgotten(PUBLISHED_ROWS))
-            .then(|| question.with_choice("Withdraw those rows", "forget", names))
+        Some(message)
     }
 
     /// An earlier `--private-columns include` was an answer about whole columns, and about the

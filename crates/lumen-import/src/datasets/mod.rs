@@ -73,8 +73,10 @@ pub struct Dataset {
     /// The result of [`Datasets::sum_unsigned_records`] when it started, or when the user last answered for
     /// those records. Unless they equal a row, they are taken for the rows of other files.
     pub unlogged_record_sum: u64,
-    /// Identifies the columns by which the withheld rows were last located. `None` until the first import after its migration.
+    /// Identifies the columns by which the withheld rows were last located.
     pub layout_hash: Option<u64>,
+    /// Whether an import has found none of its published rows private. An earlier release knew fewer marks.
+    pub has_checked_marks: bool,
     /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.
     pub answered_withdrawal_sum: u64,
     /// The columns that are private as a whole, and that `--private-columns include` has published.

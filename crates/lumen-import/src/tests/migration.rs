@@ -125,6 +125,8 @@ fn first_replacement_asks_before_it_withdraws_a_private_row() -> Result<()> {
     // Release 0.3.0 took this column for no flag.
     let table = table.replace("Orchid,yes", "Orchid,no");
     peer.assert_question("a.csv --replace", &table, "recognizes more marks");
+    peer.assert_counts("a.csv", &table, [0, 0]);
+    peer.assert_question("a.csv --replace", &table, "recognizes more marks");
     peer.assert_counts("a.csv --replace --forget published-rows", table, [0, 1]);
     Ok(())
 }

@@ -200,6 +200,20 @@ fn replace_with_every_imported_table_asks_no_question() -> Result<()> {
 }
 
 #[test]
+fn one_question_names_all_rows_that_its_answer_withdraws() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "occurrenceID,species,permission\n1,Heron,yes\n2,Stork,yes\n3,Coot,yes";
+    let create_file = |table: &str| create_single_sheet(&create_sheet(table));
+    peer.assert_counts("a.xlsx", create_file(table), [3, 0]);
+    let file = create_file(&table.replace("Heron,yes", "Heron,verbal"));
+    let file = replace_xml(&file, r#"<row r="3""#, r#"<row r="3" hidden="1""#);
+    for cause in ["is no known permission", "as a filter does"] {
+        peer.assert_question("a.xlsx --replace --private-rows drop", &file, cause);
+    }
+    Ok(())
+}
+
+#[test]
 fn row_that_stays_hidden_does_not_stop_the_withdrawal_of_another() -> Result<()> {
     let mut peer = MemoryPeer::new()?;
     let create_file = |table| {
