@@ -136,7 +136,7 @@ plant_bug import-ignores-listed-rows 'test ownership_model' \
 plant_bug import-ignores-foreign-records 'test tests::ownership::record_' \
     lumen-import/src/comparison/questions.rs 'self.ask_about_foreign_records(plan)' 'None'
 plant_bug import-withdraws-hidden-rows 'test reused_option_withdraws_no_row' \
-    lumen-import/src/comparison/questions.rs 'self.ask_about_hidden_rows(plan)' 'None'
+    lumen-import/src/comparison/questions.rs 'self.ask_about_published_rows(plan)' 'None'
 plant_bug import-drops-hidden-columns 'test hidden_column_leaves' \
     lumen-import/src/comparison/questions.rs 'self.ask_about_hidden_columns(plan)' 'None'
 plant_bug import-withdraws-other-tables 'test replace_with_one_table_withdraws' \
