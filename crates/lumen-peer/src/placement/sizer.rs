@@ -22,6 +22,13 @@ const LENGTH_BUCKET_COUNT: usize = 25;
 const MAX_LENGTH_FACTOR: u64 = 5;
 /// The same in a peer's first hour, so that the slices of a new network follow its growth.
 const INITIAL_MAX_LENGTH_FACTOR: u64 = 3;
+/// The same until [`JOIN_SETTLING_DURATION`]. A joining peer takes the length for the sparsest view that it
+/// has had, which is far too long if many peers join at once.
+const JOIN_MAX_LENGTH_FACTOR: u64 = 2;
+/// Covers the join, and the catch-ups of the holders on which a withdrawal waits.
+const JOIN_SETTLING_DURATION: Duration = Duration::from_mins(2);
+/// With a longer required length, the ring is so small that the surplus is a cheap margin for repairs.
+const MAX_JOIN_SETTLING_LENGTH: u64 = RING_LENGTH / 8;
 /// How long a slice that has replaced a holder keeps its length, although that holder has recovered.
 const REPLACEMENT_DURATION: Duration = Duration::from_hours(24);
 
@@ -144,7 +151,12 @@ impl Sizer {
         self.age += elapsed;
         if required_length <= length {
             self.shortfall_duration = None;
-            let max_factor = if self.age < LENGTH_BUCKET_DURATION {
+            let max_factor = if self.age < JOIN_SETTLING_DURATION
+                && !self.join_end_age.is_zero()
+                && required_length < MAX_JOIN_SETTLING_LENGTH
+            {
+                JOIN_MAX_LENGTH_FACTOR
+            } else if self.age < LENGTH_BUCKET_DURATION {
                 INITIAL_MAX_LENGTH_FACTOR
             } else {
                 MAX_LENGTH_FACTOR
@@ -268,6 +280,15 @@ mod tests {
 
     fn update(sizer: &mut Sizer, elapsed_seconds: u64, length: u64, required_length: u64) -> u64 {
         sizer.compute_target_length(create_input(elapsed_seconds, length, required_length))
+    }
+
+    #[test]
+    fn slice_follows_the_peers_that_join_with_it() {
+        for (age_seconds, expected_length) in [(5, 1500), (600, 2500)] {
+            let mut sizer = Sizer::default();
+            assert_eq!(update(&mut sizer, 0, 0, 2500), 2500);
+            assert_eq!(update(&mut sizer, age_seconds, 2500, 1000), expected_length);
+        }
     }
 
     #[test]
