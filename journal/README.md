@@ -53,7 +53,7 @@ These entries describe mechanisms or figures that are **gone**.
 | Corrections | [retractions](retractions.md), [copies-outside-the-slice](copies-outside-the-slice.md), [matched-retractions](matched-retractions.md) |
 | Platforms and source | [platforms](platforms.md), [module-structure](module-structure.md) |
 | Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-remaining-faults](import-remaining-faults.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [concurrent-listings](concurrent-listings.md), [corrections-and-current-sets](corrections-and-current-sets.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
-| Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
+| Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
 | Large runs | [emulation-cost](emulation-cost.md), [full-stores](full-stores.md), [archive-loader](archive-loader.md) |
 
 ## Checks and reviews

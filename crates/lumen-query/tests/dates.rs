@@ -191,6 +191,22 @@ fn only_a_timestamp_that_was_derived_from_the_date_decides_its_order() {
 }
 
 #[test]
+#[should_panic(expected = "the time of publication decides")]
+fn known_issue_publication_at_a_whole_minute_decides_the_date_order() {
+    let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
+    for (date, minute_count) in [("05/03/2024", 727), ("05/03/2024 6:10", 720)] {
+        let payload = format!(r#"{{"date":"{date}"}}"#);
+        let timestamp_us = MAY_3_2024_US + minute_count * 60_000_000;
+        let row = columns.project_payload(payload.as_bytes(), timestamp_us);
+        let row: serde_json::Value = serde_json::from_slice(&row).unwrap();
+        assert_eq!(
+            row["date"], "2024-03-05/2024-05-03",
+            "the time of publication decides"
+        );
+    }
+}
+
+#[test]
 fn range_on_datum_puts_the_day_first() {
     let filter = build_filter(&["Datum=2024-05..2024-05"], &[]).unwrap();
     assert_eq!(
