@@ -1,8 +1,9 @@
-# Review of the changed tests and promises from 69876ded to f200981e
+# Review of the changed tests and promises from 69876ded to 97a58eb3
 
 The reviewer, a model that wrote none of the changes, read the diffs of the checkers, the quorum model, tests, mutations, scripts and `guarantees.md`.
 **It ran no test.** That a test passes, or fails without its fix, is its author's statement. New tests that replace none were not judged.
-No regression seed and no rule of `lumen-bench` has changed. The texts of all 83 mutations and 39 planted bugs occur exactly once in their files.
+No existing regression seed has changed. The texts of all 83 mutations and 46 planted bugs occur exactly once in their files.
+The tables describe f200981e, and [the last section](#after-the-first-reading) what changed since.
 
 ## Weaker than at 69876ded
 
@@ -52,3 +53,18 @@ No regression seed and no rule of `lumen-bench` has changed. The texts of all 83
 | One `lumen recover` where a script's set-up waited for the automatic upgrade | As strict. It runs in no judged step, and the script still requires every peer to be complete. |
 | The same in two import scripts, a second `import --replace` after an offline one, and a new file name | As strict, by their authors' descriptions |
 | The checker of real histories excuses unconfirmed reads. | Weaker, by its author's description: nothing requires a confirmation after the faults. |
+
+## After the first reading
+
+| Change | Verdict |
+|---|---|
+| The first 4 weaker checks | They have their strict forms. A 410 has `Lumen-Confirmed`, and seed 1000000055 is a regression seed. |
+| P3 no longer says that no reader can know earlier. | The promise stays weaker than its proof requires. |
+| P3 assumes that no 4 peers of 0.2.0 keep running. | A new assumption, still without an attempt or a proof |
+| P3 assumes that a backup which restores a new network is not forged. | A new assumption, with [an argument and 4 rejected options](bugs/forged-backup-withdraws-live-records.md) |
+| A listing has a record or its retraction. | It now has a fix and a test for addresses with many retractions. |
+| `only_a_timestamp_that_was_derived…`, new since 69876ded | **Weaker:** 2 negative cases gained seconds, because any whole minute now decides the order of day and month. [The stricter rule had failed.](bugs/date-alias-misreads.md) The old cases should remain as an expected failure. |
+| `failed_compaction_leaves_the_reserve…`, also new | One more assertion, but **the reserve of 1 MiB is no longer a case**, and the 3 new ones are larger. |
+| `lumen-bench` judges no catch-up by an inspection after the loss of its disk. | The old rule was wrong: it took the empty inspection that stands for a destroyed disk. Every other catch-up is judged as before. |
+| The planted bug `known-target-refutes-nothing` | By reading, it did not compile, which stops all planted bugs. Its author has corrected it. |
+| The import's questions about hidden rows and flags, a NUL in CSV, and the workload of two scans | As strict. The case in which a dropped flag published its row stated a bug. |
