@@ -63,7 +63,7 @@ The tables describe f200981e, and [the last section](#after-the-first-reading) w
 | P3 assumes that no 4 peers of 0.2.0 keep running. | A new assumption, still without an attempt or a proof |
 | P3 assumes that a backup which restores a new network is not forged. | A new assumption, with [an argument and 4 rejected options](bugs/forged-backup-withdraws-live-records.md) |
 | A listing has a record or its retraction. | It now has a fix and a test for addresses with many retractions. |
-| `only_a_timestamp_that_was_derived…`, new since 69876ded | **Weaker:** 2 negative cases gained seconds, because any whole minute now decides the order of day and month. [The stricter rule had failed.](bugs/date-alias-misreads.md) The old cases should remain as an expected failure. |
+| `only_a_timestamp_that_was_derived…`, new since 69876ded | **Weaker:** 2 negative cases gained seconds, because any whole minute now decides the order of day and month. [The stricter rule had failed.](bugs/date-alias-misreads.md) It is now a known issue, with an expected-failure test. |
 | `failed_compaction_leaves_the_reserve…`, also new | One more assertion, but **the reserve of 1 MiB is no longer a case**, and the 3 new ones are larger. |
 | `lumen-bench` judges no catch-up by an inspection after the loss of its disk. | The old rule was wrong: it took the empty inspection that stands for a destroyed disk. Every other catch-up is judged as before. |
 | The planted bug `known-target-refutes-nothing` | By reading, it did not compile, which stops all planted bugs. Its author has corrected it. |
