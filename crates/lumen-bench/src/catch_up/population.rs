@@ -367,8 +367,14 @@ impl<'a> Builder<'a> {
             ],
             ..self.spec.build_peer_spec(index)
         };
-        if is_holder {
+        // A peer refuses records without their network's ID, which the founder creates at its first
+        // start. The founder therefore starts empty, and receives the records from the other sources.
+        if is_holder && index > 0 {
             replace_store(self.store_template, &spec.data_directory)?;
+            let founder_directory = self.spec.build_peer_spec(0).data_directory;
+            copy_files(&founder_directory, &spec.data_directory, |name| {
+                name == "network-id.state"
+            })?;
         }
         // The others alternate between the two arcs that separate the survivors from the returning
         // peers, so that a survivor's view ends before it reaches them.
