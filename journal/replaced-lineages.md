@@ -74,6 +74,7 @@ Both are on real processes, and 0.3.0 had neither. Each is the price of one of i
 **One holder of a mistaken recovery ends the majority's quorum**, if the recovery's other voters are off at the heal. It lasts until they return, or until another `lumen recover`.
 The migration revives such a recovery if 0.3.0 had made it dormant, with the same effect.
 The majority cannot tell that from a correct recovery whose voters have grown, saved records and gone offline. With 2 voters, one intact voter does have every record, but its restart may be an image, and two halves could each join another lineage.
+The test is `known_issue_offline_voter_of_a_mistaken_recovery_ends_the_quorum_of_the_majority`.
 
 **The upgrade ends the quorum of a sole voter that is not the founder**, which 0.3.0 made of any 2 machines. Sparing the first start after the migration would spare every restored backup of 0.3.0 too, since each is migrated.
 The second machine is no witness: it has never voted, so it may have been offline while the voters grew.

@@ -1,5 +1,8 @@
 //! The voters follow joins, departures, restarts, damage and recoveries.
 
+#[path = "voters/after_recovery.rs"]
+mod after_recovery;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -687,34 +690,43 @@ fn holder_that_returns_after_a_recovery_spreads_its_records_before_it_is_complet
     }
 }
 
+/// Saves records outside their author's slice, kills every peer with a copy, and recovers their range
+/// with 9 voters. Returns the offline author, the records and the online peers.
+async fn abandon_saved_records(
+    simulation: &Simulation,
+) -> (SimulatedPeer, Vec<VerifiedRecord>, Vec<SimulatedPeer>) {
+    let peers = simulation.add_peers(48).await;
+    sleep(SETTLING_DURATION).await;
+    let author = peers[1].clone();
+    let slice_range = author.peer().get_status().slice;
+    let range = AddressRange::new(slice_range.end().wrapping_add(1 << 30), 1 << 26);
+    let mut records = simulation.create_records(1500, 10);
+    records.retain(|it| range.contains(it.id().address()));
+    author.save_records(&records).await;
+    sleep(SETTLING_DURATION).await;
+    let has_copy = |peer: &&SimulatedPeer| records.iter().any(|it| peer.has_record(it.id()));
+    Vec::from_iter(peers.iter().filter(has_copy))
+        .into_iter()
+        .for_each(SimulatedPeer::kill);
+    sleep(SETTLING_DURATION).await;
+    simulation.get_online_peers()[0].force_recovery().await;
+    // Among fewer voters, the 4 holders of an ordinary delivery are in every quorum.
+    for _ in 0..8 {
+        if list_voters(simulation, range.start()).len() < 9 {
+            simulation.add_peers(8).await;
+            sleep(2 * SETTLING_DURATION).await;
+        }
+    }
+    let witnesses = simulation.get_online_peers();
+    assert_eq!(list_voters(simulation, range.start()).len(), 9);
+    (author, records, witnesses)
+}
+
 #[test]
 fn author_that_returns_after_a_recovery_gives_its_records_to_a_quorum() {
     run_simulation(32, async |simulation| {
-        let peers = simulation.add_peers(48).await;
-        sleep(SETTLING_DURATION).await;
-        let author = &peers[1];
-        let slice_range = author.peer().get_status().slice;
-        let range = AddressRange::new(slice_range.end().wrapping_add(1 << 30), 1 << 26);
-        let mut records = simulation.create_records(1500, 10);
-        records.retain(|it| range.contains(it.id().address()));
-        author.save_records(&records).await;
-        sleep(SETTLING_DURATION).await;
-        let has_copy = |peer: &&SimulatedPeer| records.iter().any(|it| peer.has_record(it.id()));
-        Vec::from_iter(peers.iter().filter(has_copy))
-            .into_iter()
-            .for_each(SimulatedPeer::kill);
-        sleep(SETTLING_DURATION).await;
-        simulation.get_online_peers()[0].force_recovery().await;
-        // Among fewer voters, the 4 holders of an ordinary delivery are in every quorum.
-        for _ in 0..8 {
-            if list_voters(&simulation, range.start()).len() < 9 {
-                simulation.add_peers(8).await;
-                sleep(2 * SETTLING_DURATION).await;
-            }
-        }
-        let witnesses = simulation.get_online_peers();
-        assert_eq!(list_voters(&simulation, range.start()).len(), 9);
-        start_until_complete(author).await;
+        let (author, records, witnesses) = abandon_saved_records(&simulation).await;
+        start_until_complete(&author).await;
         while author.peer().get_status().repair.is_auditing {
             sleep(Duration::from_millis(10)).await;
         }
