@@ -14,9 +14,9 @@ A question only for migrated datasets was the first idea. But a column that is a
 A second tester, a model, broke this fix twice:
 
 - `--drop-columns` had been made to say that a column is no flag. But dropping `publish` is the natural way to keep a flag out of the record, so `No thanks` was published. The exception also lasted for one run only, because a dataset does not know why it drops a column. It is deleted.
-- The upgrade still withdrew rows for `"consent": {"given": true, "date": "2024-05-01"}`, `private_locality` = `T-4` and `access/public` = `no`. No list of words can end that, so the first idea was needed too: `--replace` of a migrated dataset asks before it withdraws any private row, until an import has found none of its published rows private. A mark inside a JSON object is now always unclear.
+- The upgrade still withdrew rows for `"consent": {"given": true, "date": "2024-05-01"}`, `private_locality` = `T-4` and `access/public` = `no`. No list of words can end that, so the first idea was needed too: `--replace` of a migrated dataset asks before it withdraws any private row, until an import has found none of its published rows private or missing. A mark inside a JSON object is now always unclear.
 
-The same tester broke that twice more. The question ended with the first import, also one without `--replace`, which had left the rows public. And its answer also answered the unasked question about filtered rows, so the two are now one.
+The same tester broke that twice more. The question ended with the first import, also one without `--replace`, which had left the rows public, or one with `--append` that lacked them. And its answer also answered the unasked question about filtered rows, so the two are now one.
 
 **Cost.** `X` and `Y` stay public if only `latitude` and `longitude` are dropped, as before; the preview shows them. An unclear flag in a published row costs a question, and a column that only looks like a flag must be renamed.
 

@@ -174,7 +174,7 @@ impl<'a> Comparison<'a> {
         let mut dataset = settings.update_dataset(self.file, !self.keys.is_empty(), now)?;
         dataset.unproven_ids = Some(plan.unproven_ids.iter().copied().sorted().collect());
         dataset.unlogged_record_sum = plan.unlogged_sum.unwrap_or(dataset.unlogged_record_sum);
-        dataset.has_checked_marks |= plan.exposed_indexes.is_empty();
+        dataset.has_checked_marks |= plan.exposed_indexes.is_empty() && plan.missing_count == 0;
         // Only an import with new rows has asked about the withheld ones.
         let stored_dataset = settings.get_stored_dataset().filter(|_| !has_new_rows);
         dataset.layout_hash =

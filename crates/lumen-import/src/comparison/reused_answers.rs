@@ -2,56 +2,67 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
+
+use super::identity::DroppedRow;
 use super::{Comparison, ImportPlan};
 use crate::datasets::{OTHER_TABLES, PUBLISHED_COLUMNS, PUBLISHED_ROWS, RowHashes};
 use crate::{Question, QuestionKind, format_count, format_names};
 
 impl Comparison<'_> {
-    /// One answer covers both kinds of row, so one question names both.
+    /// Any mark suffices to omit a row, but a withdrawal is final, so it needs a certain one. A script always
+    /// passes `--private-rows drop`, so that is no answer.
     pub(super) fn ask_about_published_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let causes = [
-            self.describe_unclear_marks(plan),
-            self.describe_hidden_rows(plan),
-        ];
-        let message = Vec::from_iter(causes.into_iter().flatten()).join("\n");
-        let names = self.settings.extend_forget_list(PUBLISHED_ROWS);
-        (!message.is_empty() && !self.settings.is_forgotten(PUBLISHED_ROWS)).then(|| {
-            (QuestionKind::PrivateData.ask(message)).with_choice(
-                "Withdraw those rows",
-                "forget",
-                names,
-            )
-        })
+        let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
+        let (mut marked_indexes, mut missing_count) = (BTreeSet::new(), 0);
+        for (row, _) in plan.withdrawals.iter().filter(|it| it.1.is_none()) {
+            marked_indexes.extend(row.dropped_index.map(|index| index as usize));
+            missing_count += usize::from(row.dropped_index.is_none() && row.identity.key.is_none());
+        }
+        let mut indexes = Vec::from_iter(0..rows.len());
+        indexes.retain(|&index| self.describe_doubt(&rows[index]).is_some());
+        let (marked_indexes, mut other_indexes): (Vec<_>, Vec<_>) =
+            indexes.iter().partition(|it| marked_indexes.contains(it));
+        let mut sentences = Vec::new();
+        if !marked_indexes.is_empty() {
+            let rows = self.describe_dropped_rows(&marked_indexes);
+            sentences.push(format!("--replace would withdraw {rows} as private"));
+        }
+        // Without a key, an edited row matches no record.
+        other_indexes.retain(|_| missing_count > 0);
+        if !other_indexes.is_empty() {
+            sentences.push(format!(
+                "--replace would withdraw {} that the file lacks, but its withheld {} may be their edited versions",
+                format_count(missing_count, "record"),
+                self.describe_dropped_rows(&other_indexes)
+            ));
+        }
+        let doubtful_rows = (marked_indexes.iter().chain(&other_indexes)).map(|&it| &rows[it]);
+        let examples = doubtful_rows.unique_by(|row| (row.is_hidden, row.unclear_mark.is_some()));
+        sentences
+            .extend(examples.filter_map(|row| {
+                Some(format!("{}: {}", row.location, self.describe_doubt(row)?))
+            }));
+        let names = settings.extend_forget_list(PUBLISHED_ROWS);
+        let question = QuestionKind::PrivateData.ask(sentences.join("\n"));
+        (!sentences.is_empty() && !settings.is_forgotten(PUBLISHED_ROWS))
+            .then(|| question.with_choice("Withdraw those records", "forget", names))
     }
 
-    /// A filter hides rows for a moment. That suffices to omit them, but a withdrawal is final. A script
-    /// always passes `--private-rows drop`, so that is no answer.
-    fn describe_hidden_rows(&self, plan: &ImportPlan) -> Option<String> {
-        let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
-        let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
-        let (mut indexes, mut has_missing_row) = (BTreeSet::new(), false);
-        for (row, _) in withdrawals {
-            indexes.extend(row.dropped_index.map(|index| index as usize));
-            has_missing_row |= row.dropped_index.is_none() && row.identity.key.is_none();
+    /// Why the user may not have meant `row` to be private.
+    fn describe_doubt<'a>(&self, row: &'a DroppedRow) -> Option<&'a str> {
+        let dataset = self.settings.get_stored_dataset();
+        match row.is_hidden {
+            true => Some(
+                "the sheet only hides it, as a filter does. If it is not private, show it and save the file",
+            ),
+            false => row
+                .unclear_mark
+                .as_deref()
+                .or(dataset.filter(|it| !it.has_checked_marks).map(
+                |_| "this release recognizes more marks than the one that published the dataset",
+            )),
         }
-        // Without a key, a missing row can be one that was edited and is newly hidden.
-        if has_missing_row {
-            let digests = settings
-                .withheld_list
-                .rows
-                .iter()
-                .map(|it| it.hashes.digest);
-            let digests = foldhash::HashSet::from_iter(digests);
-            let is_new = |index: &usize| !digests.contains(&rows[*index].identity.digest);
-            indexes.extend((0..rows.len()).filter(is_new));
-        }
-        indexes.retain(|&index| rows[index].is_hidden);
-        let indexes = Vec::from_iter(indexes);
-        let message = format!(
-            "--replace would withdraw {} only because the sheet hides them, as a filter does. To keep them public, clear the filter, show them and save the file",
-            self.describe_dropped_rows(&indexes)
-        );
-        (!indexes.is_empty()).then_some(message)
     }
 
     /// A column is also hidden for a moment, but the dataset would drop it from all later imports.
@@ -79,7 +90,7 @@ impl Comparison<'_> {
     pub(super) fn ask_about_other_tables(&self, plan: &ImportPlan) -> Option<Question> {
         let settings = self.settings;
         if plan.withdrawals.is_empty()
-            || settings.list_omitted_tables().is_empty()
+            || !settings.omits_imported_table()
             || settings.is_forgotten(OTHER_TABLES)
         {
             return None;
@@ -123,27 +134,6 @@ impl Comparison<'_> {
             )
             .with_choice("Withdraw them", "skip_lines", skipped_lines);
         Some(question)
-    }
-
-    /// `--private-rows drop` also omits a row whose flag is unclear, but only a clear one withdraws its record.
-    /// In a dataset of an earlier release, even that can be a cell that nobody has changed.
-    fn describe_unclear_marks(&self, plan: &ImportPlan) -> Option<String> {
-        let (rows, settings) = (&self.file.details.dropped_rows, self.settings);
-        let is_migrated = (settings.get_stored_dataset()).is_some_and(|it| !it.has_checked_marks);
-        let withdrawals = plan.withdrawals.iter().filter(|it| it.1.is_none());
-        let indexes = withdrawals.filter_map(|it| Some(it.0.dropped_index? as usize));
-        let indexes = indexes.filter(|&index| {
-            is_migrated && !rows[index].is_hidden || rows[index].unclear_mark.is_some()
-        });
-        let indexes = Vec::from_iter(BTreeSet::from_iter(indexes));
-        let first_row = &rows[*indexes.first()?];
-        let cause = (first_row.unclear_mark.as_deref())
-            .unwrap_or("this release recognizes more marks than the one that published them");
-        let message = format!(
-            "--replace would withdraw {} as private: {cause}. If a column is no flag, rename it",
-            self.describe_dropped_rows(&indexes)
-        );
-        Some(message)
     }
 
     /// An earlier `--private-columns include` was an answer about whole columns, and about the

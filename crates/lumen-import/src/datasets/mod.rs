@@ -58,8 +58,8 @@ pub struct Dataset {
     dropped_columns: BTreeSet<String>,
     /// The columns that some of several tables hide, each with the tables that publish it.
     table_columns: BTreeMap<String, BTreeSet<String>>,
-    /// See [`Settings::list_omitted_tables`].
-    omitted_tables: BTreeSet<String>,
+    /// By source, the values of `--table` before its latest import. The empty name stands for no option.
+    imported_tables: BTreeMap<String, BTreeSet<String>>,
     /// The content hashes of the rows that `--keep-lines` has named.
     kept_rows: Vec<u64>,
     /// The rows of `--skip-lines`. Version 1 has their hashes instead.
@@ -75,7 +75,7 @@ pub struct Dataset {
     pub unlogged_record_sum: u64,
     /// Identifies the columns by which the withheld rows were last located.
     pub layout_hash: Option<u64>,
-    /// Whether an import has found none of its published rows private. An earlier release knew fewer marks.
+    /// Whether an import has found none of its published rows private or missing. An earlier release knew fewer marks.
     pub has_checked_marks: bool,
     /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.
     pub answered_withdrawal_sum: u64,

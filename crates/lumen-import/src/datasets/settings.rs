@@ -81,6 +81,20 @@ impl Dataset {
         options
     }
 
+    /// [`Self::imported_tables`], and those of the latest import.
+    fn list_imported_tables(&self) -> BTreeMap<String, BTreeSet<String>> {
+        let (mut tables, options) = (
+            self.imported_tables.clone(),
+            self.parse_options().unwrap_or_default(),
+        );
+        let names = tables
+            .entry(options.source.unwrap_or_default())
+            .or_default();
+        names.extend(options.table.is_empty().then(String::new));
+        names.extend(options.table);
+        tables
+    }
+
     pub fn parse_options(&self) -> serde_json::Result<ImportOptions> {
         serde_json::from_value(self.list_reusable_options().into())
     }
@@ -399,21 +413,12 @@ impl Settings {
         }))
     }
 
-    /// The tables that `--table` does not select, and from which the dataset may have rows of the same source.
-    /// The empty name stands for all tables of the file.
-    pub fn list_omitted_tables(&self) -> BTreeSet<String> {
-        let tables = &self.options.table;
-        let Some(dataset) = self.get_stored_dataset().filter(|_| !tables.is_empty()) else {
-            return BTreeSet::new();
-        };
-        let mut names = dataset.omitted_tables.clone();
-        let earlier = dataset.parse_options().unwrap_or_default();
-        if earlier.source == self.options.source {
-            names.extend(earlier.table.is_empty().then(String::new));
-            names.extend(earlier.table);
-        }
-        names.retain(|name| !tables.contains(name));
-        names
+    /// Whether the dataset may have rows of the same source from a table that `--table` does not select.
+    pub fn omits_imported_table(&self) -> bool {
+        let (tables, source) = (&self.options.table, self.options.source.as_deref());
+        let dataset = self.get_stored_dataset().filter(|_| !tables.is_empty());
+        let names = dataset.and_then(|it| it.list_imported_tables().remove(source.unwrap_or("")));
+        names.is_some_and(|names| names.iter().any(|name| !tables.contains(name)))
     }
 
     pub fn get_dataset_tag(&self) -> u32 {
@@ -548,10 +553,11 @@ impl Settings {
     ) -> io::Result<Dataset> {
         let mut dataset = self.dataset.clone().unwrap_or_default();
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
-        dataset.omitted_tables = match self.is_forgotten(OTHER_TABLES) {
-            true => BTreeSet::new(),
-            false => self.list_omitted_tables(),
-        };
+        let stored_tables = self.get_stored_dataset().map(Dataset::list_imported_tables);
+        dataset.imported_tables = stored_tables.unwrap_or_default();
+        if self.is_forgotten(OTHER_TABLES) {
+            (dataset.imported_tables).remove(self.options.source.as_deref().unwrap_or(""));
+        }
         dataset.options = self.options.to_map();
         let names = format!("{REUSED_OPTIONS} {LINE_LIST_OPTIONS}");
         dataset.options.retain(|name, _| is_listed(&names, name));

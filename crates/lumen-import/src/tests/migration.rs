@@ -126,6 +126,11 @@ fn first_replacement_asks_before_it_withdraws_a_private_row() -> Result<()> {
     let table = table.replace("Orchid,yes", "Orchid,no");
     peer.assert_question("a.csv --replace", &table, "recognizes more marks");
     peer.assert_counts("a.csv", &table, [0, 0]);
+    peer.assert_counts(
+        "a.csv --append",
+        "species,access/public\nKite,yes\n",
+        [0, 0],
+    );
     peer.assert_question("a.csv --replace", &table, "recognizes more marks");
     peer.assert_counts("a.csv --replace --forget published-rows", table, [0, 1]);
     Ok(())

@@ -141,7 +141,7 @@ fn reused_option_withdraws_no_row_that_a_filter_hides() -> Result<()> {
     peer.assert_question(
         "a.xlsx --replace",
         &filtered,
-        "1 row (row 3) only because the sheet hides",
+        "row 3: the sheet only hides it",
     );
     let edited = create_single_sheet(&create_sheet(&table.replace("Stork,3", "Stork,4")));
     let edited = replace_xml(&edited, r#"<row r="3""#, r#"<row r="3" hidden="1""#);
@@ -214,16 +214,33 @@ fn one_question_names_all_rows_that_its_answer_withdraws() -> Result<()> {
 }
 
 #[test]
-fn row_that_stays_hidden_does_not_stop_the_withdrawal_of_another() -> Result<()> {
+fn edited_row_without_a_key_or_a_clear_mark_is_withdrawn_only_after_a_question() -> Result<()> {
+    let table = "species,count,permission\nEagle,1,yes\nHeron,5,yes";
+    let create_file = |table: &str| create_single_sheet(&create_sheet(table));
+    let file = create_file(&table.replace("1,yes", "2,yes"));
+    for file in [
+        replace_xml(&file, r#"<row r="2""#, r#"<row r="2" hidden="1""#),
+        create_file(&table.replace("1,yes", "2,verbal")),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        peer.assert_counts("a.xlsx --private-rows drop", create_file(table), [2, 0]);
+        peer.assert_counts("a.xlsx", &file, [0, 0]);
+        peer.assert_question("a.xlsx --replace", &file, "may be their edited versions");
+        peer.assert_counts("a.xlsx --replace --forget published-rows", &file, [0, 1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn import_of_another_source_forgets_no_table() -> Result<()> {
     let mut peer = MemoryPeer::new()?;
-    let create_file = |table| {
-        let workbook = create_single_sheet(&create_sheet(table));
-        replace_xml(&workbook, r#"<row r="2""#, r#"<row r="2" hidden="1""#)
-    };
-    let file = create_file("species,count\nEagle,1\nHeron,5\nStork,3");
-    peer.assert_counts("a.xlsx --private-rows drop", file, [2, 0]);
-    let file = create_file("species,count\nEagle,1\nHeron,5");
-    peer.assert_counts("a.xlsx --replace", file, [0, 1]);
+    let file = create_two_sheets(&create_sheet(BIRD_TABLE), "species,lat,lon\nWren,52,5");
+    let create_command = |options| format!("a.xlsx --dataset d {options}");
+    peer.assert_counts(&create_command("--table May --source ann"), &file, [3, 0]);
+    let command = create_command("--table June --source bob --append");
+    peer.assert_counts(&command, &file, [1, 0]);
+    let command = create_command("--table June --source ann --replace");
+    peer.assert_question(&command, &file, "other tables");
     Ok(())
 }
 

@@ -173,7 +173,7 @@ fn withdraw_beside_another_program(reserve_bytes: u64) {
         take_free_space();
     }
     assert!(!withdrawn.iter().any(|it| has_payload(&disk, it)));
-    assert!(get_reserve_bytes(&disk) > 300_000);
+    assert!(reserve_bytes <= 1 << 20 || get_reserve_bytes(&disk) > 300_000);
     drop(store);
     open_store();
 }
@@ -181,7 +181,7 @@ fn withdraw_beside_another_program(reserve_bytes: u64) {
 #[test]
 fn failed_compaction_leaves_the_reserve_for_withdrawals() {
     // A compaction copies about 2 MB at a time, and keeps what it has copied.
-    for reserve_bytes in [1_900_000, 2_100_000, 2_400_000] {
+    for reserve_bytes in [1 << 20, 1_900_000, 2_100_000, 2_400_000] {
         withdraw_beside_another_program(reserve_bytes);
     }
 }
