@@ -19,9 +19,11 @@
 | Always request the offered record | It would undo the [fix for lagging peers](withdrawn-records-requested.md). |
 | Store the authors in the cursor | A new format with three times the size, and no help for other clients. |
 
+The tester of this fix, a model, repeated such a restore after the targets had arrived. The refuted retractions counted as withdrawn records, and the count of restored ones overflowed. They are no longer counted.
+
 **Cost.** 72 B and one disk read at the sender for each offered record that is withdrawn, and a round instead of a probe in such a handoff. One more comparison for a listing step that reports withdrawals to a cursor. On 5 real peers, a development build reported 10,000 withdrawals among 20,000 records in 0.06 to 0.14 s, against 0.05 to 0.07 s before, in 8 runs each on an overloaded machine.
 An honest restore after a `lumen recover` forgets the withdrawals whose targets the backup lacks, and says so.
 
 **What remains.** In a network that was restored from a forgery, an ID whose record never arrives reads as `withdrawn`. Nothing can tell that from an honest backup.
 
-**Tests.** `retractions::forged_backups` in the simulator.
+**Tests.** `retractions::forged_backups` in the simulator, and `refuted_retraction_of_a_backup_counts_as_no_withdrawn_record`.

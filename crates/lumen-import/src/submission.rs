@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use lumen_core::{IdPrefix, MIN_RECORD_BYTES, Record, RecordId};
+use lumen_core::{IdPrefix, MIN_RECORD_BYTES, Record, RecordId, Retraction};
 use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::writes::WriteTimeout;
 use parking_lot::Mutex;
@@ -261,14 +261,17 @@ impl<'a> Submitter<'a> {
                 write_records(STARTUP_SAVE_TIMEOUT).await?
             }
         };
-        for result in results {
+        for (result, record) in results.into_iter().zip(records) {
             if let Some(error) = result.error {
                 let (id, message) = (result.id, error.message);
                 ensure!(
                     error.code == "withdrawn",
                     "record {id} is refused: {message}"
                 );
-                self.refused_ids.lock().push(id.prefix());
+                // A backup's retraction is refused if its target has refuted it. No author has withdrawn that.
+                if Retraction::from_record_bytes(record).is_none() {
+                    self.refused_ids.lock().push(id.prefix());
+                }
             }
             if result.status == WriteStatus::Pending {
                 pending_ids.lock().push(result.id.prefix());

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use lumen_client::ClientError;
+use lumen_client::backup_marker::BackupMarker;
 use lumen_core::{
     Retraction, Timestamp, VerifiedRecord, append_to_record_stream, split_record_stream,
 };
@@ -314,5 +315,26 @@ async fn restore_refuses_a_record_that_a_later_part_of_its_file_withdraws() -> R
         matches!(result, Err(ClientError::Withdrawn(_))),
         "{result:?}"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn refuted_retraction_of_a_backup_counts_as_no_withdrawn_record() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    let record = sign_record(1, 5, b"nest");
+    let retraction = Retraction {
+        target: compute_id(&record),
+        successor: None,
+    };
+    let forgery = VerifiedRecord::sign_retraction(&create_author_key(2), Timestamp(5), retraction);
+    let mut stream = BackupMarker::Header { version: 1 }.to_bytes();
+    append_to_record_stream(&mut stream, forgery.bytes());
+    stream.extend(BackupMarker::Trailer { record_count: 1 }.to_bytes());
+    let path = directory.path().join("forged.backup");
+    std::fs::write(&path, stream)?;
+    get_stdout(cluster.build_command(0, &["import"]).arg(&path));
+    save_records(cluster.get_client(0), &[record]).await?;
+    let output = get_stdout(cluster.build_command(0, &["import"]).arg(&path));
+    assert!(!output.contains("has withdrawn them"), "{output}");
     Ok(())
 }
