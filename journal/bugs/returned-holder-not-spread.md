@@ -8,6 +8,7 @@
 
 **Test.** `holder_that_returns_after_a_recovery_spreads_its_records_before_it_is_complete` and `author_that_returns_after_a_recovery_gives_its_records_to_a_quorum`.
 `handoff_in_a_recovered_range_deletes_no_replica_before_a_quorum_has_it` finds 4 copies among 9 voters without its fix.
+So does `audit_in_a_recovered_range_ends_only_once_a_quorum_has_the_saves`. The test of the returning author passes without that rule: in a variant with larger payloads, its slice had grown over the records, which a catch-up spreads.
 `author_audits_its_saves_when_its_slice_has_a_quorum_again` writes its saves into the author's store. Its first version ran a recovery on the author, and the records were never denied.
 The interval between an author's `complete` and its audit is `known_issue_returning_author_is_complete_before_its_audit_has_delivered_its_records`, which needs no upload limit.
 

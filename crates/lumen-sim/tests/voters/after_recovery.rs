@@ -30,6 +30,25 @@ fn create_records_in_range(simulation: &Simulation, range: AddressRange) -> Vec<
     records
 }
 
+fn find_non_holder<'a>(
+    peers: &'a [SimulatedPeer],
+    records: &[VerifiedRecord],
+) -> &'a SimulatedPeer {
+    let is_outside_slice = |peer: &&SimulatedPeer| {
+        let slice_range = peer.peer().get_status().slice;
+        records.iter().all(|it| !slice_range.contains(it.address()))
+    };
+    peers.iter().find(is_outside_slice).unwrap()
+}
+
+/// Gives `author` the `records` with receipts, and sends them to nobody.
+fn add_saves(simulation: &Simulation, author: &SimulatedPeer, records: &[VerifiedRecord]) {
+    let store = author.peer().store().clone();
+    store.append_records(records, Origin::Own).unwrap();
+    let ids = records.iter().map(|it| it.id().prefix()).collect();
+    (store.mark_saved(&[(ids, Vec::new())], simulation.get_true_time())).unwrap();
+}
+
 async fn count_denied_records(reader: &SimulatedPeer, records: &[VerifiedRecord]) -> usize {
     let results = join_all(records.iter().map(|it| read_record(reader, it))).await;
     (results.iter().filter(|it| **it == Err(ReadError::NotFound))).count()
@@ -44,11 +63,7 @@ async fn has_all_quorums(peer: &SimulatedPeer) -> bool {
 fn handoff_in_a_recovered_range_deletes_no_replica_before_a_quorum_has_it() {
     run_simulation(32, async |simulation| {
         let (_, records, witnesses) = abandon_saved_records(&simulation).await;
-        let is_outside_slice = |peer: &&SimulatedPeer| {
-            let slice_range = peer.peer().get_status().slice;
-            records.iter().all(|it| !slice_range.contains(it.address()))
-        };
-        let source = witnesses.iter().find(is_outside_slice).unwrap();
+        let source = find_non_holder(&witnesses, &records);
         (source
             .peer()
             .store()
@@ -61,6 +76,26 @@ fn handoff_in_a_recovered_range_deletes_no_replica_before_a_quorum_has_it() {
             }
         };
         tokio::time::timeout(SETTLING_DURATION, deletion)
+            .await
+            .unwrap();
+        assert_majorities_have(&simulation, &witnesses, &records);
+    });
+}
+
+/// The records are outside the author's slice, so no catch-up spreads them.
+#[test]
+fn audit_in_a_recovered_range_ends_only_once_a_quorum_has_the_saves() {
+    run_simulation(32, async |simulation| {
+        let (_, records, witnesses) = abandon_saved_records(&simulation).await;
+        let author = find_non_holder(&witnesses, &records);
+        add_saves(&simulation, author, &records);
+        start_until_complete(author).await;
+        let audit = async {
+            while author.peer().get_status().repair.is_auditing {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(SETTLING_DURATION, audit)
             .await
             .unwrap();
         assert_majorities_have(&simulation, &witnesses, &records);
@@ -80,10 +115,7 @@ fn author_audits_its_saves_when_its_slice_has_a_quorum_again() {
 
         // No holder has these saves, as after a recovery that could not reach their author.
         let records = create_records_in_range(&simulation, range);
-        let store = author.peer().store().clone();
-        store.append_records(&records, Origin::Own).unwrap();
-        let ids = records.iter().map(|it| it.id().prefix()).collect();
-        (store.mark_saved(&[(ids, Vec::new())], simulation.get_true_time())).unwrap();
+        add_saves(&simulation, &author, &records);
         sleep(SETTLING_DURATION / 4).await;
         let is_holder = |peer: &&SimulatedPeer| peer.peer().get_status().slice.overlaps(range);
         let peers = simulation.get_peers();
