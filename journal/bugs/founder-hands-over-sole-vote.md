@@ -6,6 +6,11 @@
 
 **Fix.** The founder stays the sole voter until 2 others are chosen, unless it leaves.
 
-**Test.** `founder_hands_its_vote_to_no_single_peer_at_a_shutdown`.
+The tester of that fix, a model, found two more faults:
+
+- With 4 other peers on its machine, the founder waited 30 s for successors that cannot exist. The test for a stopping ring counted peers, and now counts machines.
+- `lumen cluster up` waited 10 minutes without advice for a sole voter that had restarted. With fewer than 3 machines it now exits with 4 and names `lumen recover`, as after a deleted directory.
+
+**Tests.** `founder_hands_its_vote_to_no_single_peer_at_a_shutdown` and `cluster_whose_sole_voter_has_restarted_keeps_running_for_a_recovery`.
 
 **Cost.** While the founder of 2 peers is off, the other has no quorum.

@@ -844,7 +844,7 @@ fn recovery_abandons_no_record_that_a_slow_clock_takes_for_a_future_one() {
 
 #[test]
 fn founder_hands_its_vote_to_no_single_peer_at_a_shutdown() {
-    for machines in [&[0, 0][..], &[0, 1], &[0, 0, 1]] {
+    for machines in [&[0, 0][..], &[0, 1], &[0, 0, 1], &[0; 5]] {
         run_simulation(36, async |simulation| {
             let mut peers = Vec::new();
             for machine in machines {

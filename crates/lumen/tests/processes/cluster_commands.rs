@@ -168,6 +168,26 @@ fn cluster_restarts_in_its_network_after_a_leave_and_without_the_founders_direct
 }
 
 #[test]
+fn cluster_whose_sole_voter_has_restarted_keeps_running_for_a_recovery() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let _guard = ClusterGuard(directory.path());
+    let build =
+        |name: &str, arguments: &[&str]| build_command(&directory.path().join(name), arguments);
+    get_json(&mut build("", &["cluster", "up", "--peers=2"]));
+    build("", &["cluster", "stop", "0"]).assert().success();
+    build("peer-1", &["recover", "--force"]).assert().success();
+    build("", &["cluster", "down"]).assert().success();
+
+    let mut command = build("", &["cluster", "up"]);
+    let output = command.timeout(2 * TIMEOUT).output()?;
+    let message = String::from_utf8(output.stderr)?;
+    assert_eq!(output.status.code(), Some(4), "{message}");
+    assert!(message.contains("lumen recover --data-dir"), "{message}");
+    build("peer-1", &["recover"]).assert().success();
+    Ok(())
+}
+
+#[test]
 fn cluster_without_its_last_holders_keeps_running_for_a_recovery() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let _guard = ClusterGuard(directory.path());

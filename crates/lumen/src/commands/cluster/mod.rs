@@ -219,7 +219,10 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<O
     for index in 0..peer_count {
         has_empty_peer |= !has_network(&spec.build_peer_spec(index).data_directory)?;
     }
-    let may_lack_holder = has_empty_peer && spec.find_member_index(peer_count)?.is_some();
+    // In any other cluster, a missing quorum is a delay.
+    let may_have_sole_voter = spec.machine_count.min(peer_count) < 3;
+    let may_lack_holder =
+        (has_empty_peer || may_have_sole_voter) && spec.find_member_index(peer_count)?.is_some();
     let mut cluster = LocalCluster::start(spec, peer_count).await?;
     eprintln!("Waiting until every slice is complete");
     let outcome = tokio::select! {
@@ -233,7 +236,7 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<O
         result = wait_for_missing_holders(&cluster), if may_lack_holder => {
             eprintln!(
                 "The cluster is running, but stays partial, because a deleted directory may have held \
-                records that the others lack. Restore it, or run: lumen recover --data-dir {:?}",
+                records that the others lack, or because its only voter has restarted. Restore any such directory, or run: lumen recover --data-dir {:?}",
                 result?.spec.data_directory
             );
             Outcome::Incomplete
