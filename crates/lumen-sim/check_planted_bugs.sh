@@ -56,7 +56,7 @@ plant_bug no-change-of-voters 'half-outage Availability' \
     'plan.changes.iter().all(|change| !change.history.is_founding())'
 plant_bug complete-before-spread 'test holder_that_returns_after_a_recovery' \
     lumen-peer/src/voting/mod.rs 'state.ledger().unspread_ranges().to_vec()' 'Vec::new()'
-plant_bug audit-without-quorum 'test author_that_returns_after_a_recovery' \
+plant_bug audit-without-quorum 'test audit_in_a_recovered_range' \
     lumen-peer/src/repair/delivery.rs 'it.is_recovery()' false
 
 # When a range is withdrawn, when a replica is deleted, and when `leave` succeeds.
