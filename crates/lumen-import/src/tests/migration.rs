@@ -136,6 +136,28 @@ fn first_replacement_asks_before_it_withdraws_a_private_row() -> Result<()> {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "withdrawn_records: [Record")]
+fn known_issue_import_of_another_source_ends_the_question_about_new_marks() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let command = "a.csv --source ann --private-rows drop --drop-columns access/public";
+    let table = "species,access/public\nKite,yes\nOrchid,yes\n";
+    peer.assert_counts(command, table, [2, 0]);
+    let records = peer.records.clone();
+    let dataset = json!({
+        "name": "a",
+        "tag": 2_679_016_445_u32,
+        "options": {"private_rows": "drop", "source": "ann"},
+        "columns": ["import_source", "species"],
+        "dropped_columns": ["access/public"],
+    });
+    write_old_dataset(&mut peer, dataset, &records, 1).unwrap();
+    let other_table = "species,access/public\nTeal,yes\n";
+    peer.assert_counts("a.csv --source bob", other_table, [1, 0]);
+    let table = table.replace("Orchid,yes", "Orchid,no");
+    peer.assert_question("a.csv --source ann --replace", table, "more marks");
+}
+
 /// The dataset `k` has withdrawn the row with the key 2. Its latest import had `source`.
 fn create_peer_with_withdrawn_key(source: Option<&str>) -> Result<MemoryPeer> {
     let mut peer = MemoryPeer::new()?;

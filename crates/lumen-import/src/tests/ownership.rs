@@ -232,6 +232,39 @@ fn edited_row_without_a_key_or_a_clear_mark_is_withdrawn_only_after_a_question()
 }
 
 #[test]
+#[should_panic(expected = "withdrawn_records: [Record")]
+fn known_issue_row_with_a_new_key_and_an_unclear_flag_is_withdrawn() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "occurrenceID,species,permission\nk0,Heron,yes\nk1,Stork,yes";
+    peer.assert_counts("a.csv --private-rows drop", table, [2, 0]);
+    let table = table.replace("k0,Heron,yes", "K-0,Heron,verbal");
+    peer.assert_question("a.csv --replace", table, "is no known permission");
+}
+
+#[test]
+#[should_panic(expected = "withdrawn_records: [Record")]
+fn known_issue_new_row_becomes_the_successor_of_an_edited_hidden_one() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "species,date,site,count\nEagle,2024-05-01,Pond,1\nHeron,2024-06-02,Wood,5";
+    let create_file = |table: &str| create_single_sheet(&create_sheet(table));
+    peer.assert_counts("a.xlsx --private-rows drop", create_file(table), [2, 0]);
+    let file = create_file(&(table.replace("Pond,1", "Pond,2") + "\nEagle,2025-06-20,Pond,1"));
+    let file = replace_xml(&file, r#"<row r="2""#, r#"<row r="2" hidden="1""#);
+    peer.assert_question("a.xlsx --replace", file, "as a filter does");
+}
+
+#[test]
+#[should_panic(expected = "withdrawn_records: [Record")]
+fn known_issue_rows_of_a_hidden_sheet_are_withdrawn() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let file = create_two_sheets(&create_sheet(BIRD_TABLE), "species,lat,lon\nWren,52,5");
+    peer.assert_counts("a.xlsx --dataset d --table May", &file, [3, 0]);
+    peer.assert_counts("a.xlsx --dataset d --table June --append", &file, [1, 0]);
+    let file = replace_xml(&file, r#"name="June""#, r#"name="June" state="hidden""#);
+    peer.assert_question("a.xlsx --dataset d --forget table --replace", file, "June");
+}
+
+#[test]
 fn import_of_another_source_forgets_no_table() -> Result<()> {
     let mut peer = MemoryPeer::new()?;
     let file = create_two_sheets(&create_sheet(BIRD_TABLE), "species,lat,lon\nWren,52,5");

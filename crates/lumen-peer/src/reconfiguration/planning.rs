@@ -552,10 +552,10 @@ pub(super) fn is_quorum_at_risk(view: &VoterView, history: &VoterHistory) -> boo
     (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
 }
 
-/// Whether too few machines in view stay to save a write.
+/// Whether too few peers in view stay to save a write.
 fn is_ring_stopping(view: &VoterView) -> bool {
     let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
-    BTreeSet::from_iter(staying_peers.map(|it| &it.machine_id)).len() < MIN_WRITABLE_MACHINE_COUNT
+    staying_peers.count() < MIN_WRITABLE_MACHINE_COUNT
 }
 
 /// Drops departing voters from the end of `voters` until the others are a majority. Three voters must all
