@@ -23,6 +23,7 @@ mod rate_limit;
 mod router;
 mod stream;
 mod stream_activity;
+mod tick;
 mod ticket;
 mod traffic_meter;
 mod transfer_progress;
@@ -46,6 +47,9 @@ pub use router::{
     Transmit, WIRE_VERSION,
 };
 pub use stream::Stream;
+pub use tick::{
+    TICK, align_deadline, get_next_tick, set_tick_origin, sleep_aligned, sleep_until_tick,
+};
 pub use ticket::{PeerAddressV1, Ticket, TicketError};
 pub use traffic_meter::TrafficMeter;
 pub use transfer_progress::{TransferProgress, TransferTotals};

@@ -7,17 +7,19 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use lumen_net::{Executor, Job};
+use lumen_net::{Executor, Job, set_tick_origin};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 use tracing::Span;
 
 pub(crate) const DEFAULT_DISK_LATENCY: Duration = Duration::from_millis(2);
 const COMPUTE_THREAD_COUNT: usize = 4;
+const MAX_TICK_PHASE_MS: u64 = 1 << 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RunState {
@@ -30,6 +32,7 @@ pub(crate) enum RunState {
 #[derive(Clone)]
 pub(crate) struct SimulatedExecutor {
     span: Span,
+    tick_origin: Instant,
     state: Arc<Mutex<ExecutorState>>,
 }
 
@@ -47,6 +50,12 @@ struct ExecutorState {
 
 impl SimulatedExecutor {
     pub fn new(runtime: Handle, span: Span, seed: u64) -> Self {
+        // Processes that start together must not tick together. Timers have whole milliseconds.
+        let phase = Duration::from_millis(seed % MAX_TICK_PHASE_MS);
+        let tick_origin = {
+            let _guard = runtime.enter();
+            Instant::now() - phase
+        };
         let state = ExecutorState {
             run_state: RunState::Running,
             runtime,
@@ -59,6 +68,7 @@ impl SimulatedExecutor {
         };
         Self {
             span,
+            tick_origin,
             state: Arc::new(Mutex::new(state)),
         }
     }
@@ -118,7 +128,9 @@ impl Executor for SimulatedExecutor {
                     return Poll::Pending;
                 }
                 RunState::Running => {
+                    set_tick_origin(Some(executor.tick_origin));
                     let poll = executor.span.in_scope(|| future.as_mut().poll(context));
+                    set_tick_origin(None);
                     let mut state = executor.state.lock();
                     if let Some(hook) = &mut state.poll_hook {
                         hook();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures::future::BoxFuture;
 use lumen_core::Timestamp;
-use lumen_net::{Executor, Job};
+use lumen_net::{Executor, Job, set_tick_origin};
 use lumen_peer::{Clock, MAX_DISK_WRITE_COUNT};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -41,7 +41,10 @@ pub fn limit_allocator_arenas() {
 
 /// Builds the runtime that runs tasks and disk jobs.
 pub fn build_runtime(core_count: usize) -> io::Result<Runtime> {
+    let origin = Some(tokio::time::Instant::now());
+    set_tick_origin(origin);
     Builder::new_multi_thread()
+        .on_thread_start(move || set_tick_origin(origin))
         .worker_threads(core_count.min(MAX_TASK_THREADS))
         .max_blocking_threads(
             MAX_DISK_WRITE_COUNT + MAX_DISK_THREADS.min(core_count * MAX_DISK_THREADS_PER_CORE),
