@@ -39,7 +39,7 @@ pub use executor::{Executor, Job, Task};
 pub use fair_quota::{FairQuota, Reservation};
 pub use frame::{FrameReceiver, FrameSender, MAX_FRAME_BYTES};
 pub use header::{NetworkSecret, Service};
-pub use load::{Load, LoadPermit, Priority};
+pub use load::{Backoff, Load, LoadPermit, Priority, RetryBudget, RetryClass};
 pub use network::{Network, NetworkOptions};
 pub use router::{
     Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES,

@@ -49,10 +49,11 @@ impl Network {
     ) -> Arc<Self> {
         let (incoming_sender, incoming_receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let local_id = transport.get_local_address().peer_id;
-        let load = Arc::<Load>::default();
+        let socket = transport.get_datagram_socket();
+        let load = Arc::new(Load::new(socket.get_retry_budget()));
         let state = Arc::new(NetworkState {
             local_id,
-            exchanges: Exchanges::new(transport.get_datagram_socket(), secret, local_id).into(),
+            exchanges: Exchanges::new(socket, secret, local_id).into(),
             rate_limits: RateLimits::new(&options, &transport, &load),
             transport,
             executor,

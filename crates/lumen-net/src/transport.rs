@@ -8,7 +8,7 @@ use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{NetError, NetworkSecret, PeerAddress, Reachability, Route};
+use crate::{NetError, NetworkSecret, PeerAddress, Reachability, RetryBudget, Route};
 
 /// Transport bytes (UDP payload), handshakes included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +134,8 @@ pub trait DatagramSocket: Send + Sync + 'static {
     fn generate_random_key(&self) -> [u8; 32];
     /// Admits the holders of `secret`. Until then no peer is.
     fn set_network_secret(&self, secret: NetworkSecret);
+    /// See [`Router::get_retry_budget`](crate::Router::get_retry_budget).
+    fn get_retry_budget(&self) -> Arc<RetryBudget>;
     /// See [`Router::send_request`](crate::Router::send_request).
     fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64;
     /// See [`Router::send_notification`](crate::Router::send_notification).

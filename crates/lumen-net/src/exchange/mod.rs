@@ -182,6 +182,7 @@ impl Exchanges {
             }
             PacketBody::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
+                network.load.add_response(remote_id, Duration::ZERO);
                 self.deliver_arrival(key, ReceivedPacket::Reply(reply), datagram.wire_bytes);
             }
             PacketBody::Backoff(notice) => {

@@ -1,7 +1,9 @@
 //! The one load controller of a peer. `journal/load-controller.md` describes it.
 
+mod backlog;
 mod controller;
 mod queuing_delay;
+mod retry_budget;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,8 +13,10 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use self::backlog::{Backlogs, MAX_NORMAL_BACKLOG};
 use self::controller::LoadController;
 pub use self::controller::Priority;
+pub use self::retry_budget::{Backoff, RetryBudget, RetryClass};
 use crate::Service;
 
 /// A waiting task notices the end of a delay within this time.
@@ -54,18 +58,81 @@ impl WaitQueue {
 pub struct Load {
     controller: Mutex<LoadController>,
     queues: [WaitQueue; Priority::ALL.len()],
+    backlogs: Mutex<Backlogs>,
+    retry_budget: Arc<RetryBudget>,
+    /// For each [`RetryClass`], held by the task that has waited longest for the budget.
+    retry_queues: [tokio::sync::Mutex<()>; 2],
 }
 
 impl Default for Load {
     fn default() -> Self {
-        Self {
-            controller: Mutex::new(LoadController::new(Instant::now())),
-            queues: Default::default(),
-        }
+        Self::new(Arc::new(RetryBudget::new(Instant::now())))
     }
 }
 
 impl Load {
+    pub(crate) fn new(retry_budget: Arc<RetryBudget>) -> Self {
+        Self {
+            controller: Mutex::new(LoadController::new(Instant::now())),
+            queues: Default::default(),
+            backlogs: Mutex::default(),
+            retry_budget,
+            retry_queues: Default::default(),
+        }
+    }
+
+    /// Returns whether `request_count` retries may be sent now. See [`RetryBudget`].
+    pub fn try_retry(&self, class: RetryClass, request_count: usize) -> bool {
+        (self.retry_budget).try_spend(Instant::now(), class, request_count)
+    }
+
+    /// Returns whether one retry may be sent to `peer_id` now, which must not be busy.
+    pub fn try_retry_peer(&self, class: RetryClass, peer_id: &PeerId) -> bool {
+        !self.is_peer_busy(peer_id) && self.try_retry(class, 1)
+    }
+
+    /// Waits, in FIFO order within `class`, until `request_count` retries may be sent. It is cancel-safe.
+    pub async fn wait_for_retry(&self, class: RetryClass, request_count: usize) {
+        let _head = self.retry_queues[class as usize].lock().await;
+        while !self.try_retry(class, request_count) {
+            tokio::time::sleep(2 * POLL_INTERVAL).await;
+        }
+    }
+
+    /// Whether `peer_id` has reported an overload in the last seconds.
+    pub fn is_peer_busy(&self, peer_id: &PeerId) -> bool {
+        self.backlogs.lock().is_peer_busy(Instant::now(), peer_id)
+    }
+
+    /// Reports that `peer_id` has answered a request, and has a `backlog`.
+    pub fn add_response(&self, peer_id: PeerId, backlog: Duration) {
+        self.retry_budget.add_response(Instant::now());
+        self.add_busy_reply(peer_id, backlog);
+    }
+
+    /// Reports that `peer_id` has dropped a request because of its `backlog`.
+    pub fn add_busy_reply(&self, peer_id: PeerId, backlog: Duration) {
+        let (backlogs, now) = (&mut *self.backlogs.lock(), Instant::now());
+        backlogs.add_report(now, peer_id, backlog);
+        if backlog > MAX_NORMAL_BACKLOG && backlogs.get_ring_backlog(now) > MAX_NORMAL_BACKLOG {
+            self.retry_budget.record_overload(now);
+        }
+    }
+
+    /// Reports that a datagram has waited for `delay` until this peer handled it.
+    pub fn add_receive_delay(&self, delay: Duration) {
+        let now = Instant::now();
+        self.backlogs.lock().add_own_sample(now, delay);
+        if delay > MAX_NORMAL_BACKLOG {
+            self.retry_budget.record_overload(now);
+        }
+    }
+
+    /// This peer's recent backlog.
+    pub fn get_receive_delay(&self) -> Duration {
+        self.backlogs.lock().get_own_backlog(Instant::now())
+    }
+
     /// Waits, in FIFO order within `priority`, until one unit of work may start. Start the work's
     /// timeouts afterward, and drop the permit when it ends.
     pub async fn acquire_permit(self: &Arc<Self>, priority: Priority) -> LoadPermit {

@@ -22,6 +22,7 @@ mod versions;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -49,7 +50,7 @@ use self::relays::Relays;
 use self::routes::PeerRoutes;
 pub use self::routes::Route;
 use self::table::LruTable;
-use crate::{Datagram, NetworkSecret, PeerAddress, Reachability};
+use crate::{Datagram, NetworkSecret, PeerAddress, Reachability, RetryBudget};
 
 /// After this long without an answer, another route or peer is tried in addition.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -131,6 +132,7 @@ pub struct Router {
     forwarder: Forwarder,
     fragmentation: Fragmentation,
     incompatible_members: versions::IncompatibleMembers,
+    retry_budget: Arc<RetryBudget>,
     transmits: VecDeque<Transmit>,
     /// The bytes of all transmits, and of the second hops of the forwarded ones.
     caused_bytes: u64,
@@ -161,6 +163,7 @@ impl Router {
             forwarder: Forwarder::new(now, options.forwarding_limits),
             fragmentation: Fragmentation::default(),
             incompatible_members: Default::default(),
+            retry_budget: Arc::new(RetryBudget::new(now)),
             transmits: VecDeque::new(),
             caused_bytes: 0,
         }
@@ -169,6 +172,11 @@ impl Router {
     /// Admits the holders of `secret`.
     pub fn set_network_secret(&mut self, secret: NetworkSecret) {
         self.secret = Some(secret);
+    }
+
+    /// The budget that the router's retries share with those of the layers above.
+    pub fn get_retry_budget(&self) -> Arc<RetryBudget> {
+        self.retry_budget.clone()
     }
 
     /// Repeats packets over TCP at once, until a datagram arrives. If UDP works, it still wins,

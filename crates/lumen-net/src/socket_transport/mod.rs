@@ -39,7 +39,8 @@ use self::send_buffer::SendBudget;
 use self::tls::get_remote_id;
 use crate::{
     Connection, Datagram, DatagramSocket, ForwardingLimits, Link, NetError, NetworkOptions,
-    NetworkSecret, PeerAddress, Reachability, RelayUrl, Route, Traffic, Transmit, Transport,
+    NetworkSecret, PeerAddress, Reachability, RelayUrl, RetryBudget, Route, Traffic, Transmit,
+    Transport,
 };
 
 const ACCEPT_QUEUE_LENGTH: usize = 64;
@@ -264,6 +265,10 @@ impl DatagramSocket for RoutedSocket {
 
     fn set_network_secret(&self, secret: NetworkSecret) {
         (self.driver).with_router(|router, _| router.set_network_secret(secret));
+    }
+
+    fn get_retry_budget(&self) -> Arc<RetryBudget> {
+        (self.driver).with_router(|router, _| router.get_retry_budget())
     }
 
     fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64 {

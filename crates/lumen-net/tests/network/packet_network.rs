@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use lumen_core::PeerId;
 use lumen_net::{
     Datagram, DatagramSocket, ForwardingLimits, Link, NetworkSecret, NullCipher, PeerAddress,
-    Received, Route, Router, RouterOptions, Traffic, Transmit,
+    Received, RetryBudget, Route, Router, RouterOptions, Traffic, Transmit,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -334,6 +334,10 @@ impl DatagramSocket for Host {
 
     fn set_network_secret(&self, secret: NetworkSecret) {
         self.router.lock().set_network_secret(secret);
+    }
+
+    fn get_retry_budget(&self) -> Arc<RetryBudget> {
+        self.router.lock().get_retry_budget()
     }
 
     fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64 {

@@ -1,8 +1,10 @@
 //! Datagrams outside connections, and their traffic classes.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use lumen_core::PeerId;
-use lumen_net::{Datagram, DatagramSocket, NetworkSecret, PeerAddress, Route};
+use lumen_net::{Datagram, DatagramSocket, NetworkSecret, PeerAddress, RetryBudget, Route};
 use rand::RngExt;
 
 use super::SimulatedTransport;
@@ -19,6 +21,10 @@ impl DatagramSocket for SimulatedTransport {
 
     fn set_network_secret(&self, secret: NetworkSecret) {
         self.0.router.lock().set_network_secret(secret);
+    }
+
+    fn get_retry_budget(&self) -> Arc<RetryBudget> {
+        self.0.router.lock().get_retry_budget()
     }
 
     fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64 {
