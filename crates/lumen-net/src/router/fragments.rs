@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::packet::{
@@ -13,6 +12,7 @@ use super::packet::{
 };
 use super::routes::AttemptBackoff;
 use super::{Link, MAX_PACKET_BYTES, RESPONSE_TIMEOUT, Router, Transmit};
+use crate::RetryClass;
 
 /// The UDP payload of an IPv4 packet of 576 bytes.
 const MAX_FRAGMENT_BYTES: usize = 548;
@@ -22,19 +22,30 @@ const MAX_FRAGMENT_COUNT: usize = MAX_PACKET_BYTES.div_ceil(FRAGMENT_PAYLOAD_BYT
 const MAX_PENDING_FRAGMENTS: usize = 256;
 /// A link is probed after this many packets of more than [`MAX_FRAGMENT_BYTES`].
 const PACKETS_PER_PROBE: u8 = 8;
+/// A link needs fragments once this many small pings were answered, each sent after a probe that was not.
+const MIN_LOST_PROBES: u8 = 2;
 /// The minimum time from an answered probe to the next one.
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What is known about the MTU of one link, in the sending direction.
 #[derive(Default)]
 pub(super) struct MtuState {
-    needs_fragments: bool,
+    /// The probes that a small ping has overtaken since one was answered.
+    lost_probe_count: u8,
     /// The large packets since the latest answered probe.
     large_packet_count: u8,
     backoff: AttemptBackoff,
-    /// The tokens of the whole and the fragmented probe, until the whole one is answered.
-    tokens: Option<[RouterToken; 2]>,
+    /// The token of all probes until one is answered, however late.
+    probe_token: Option<RouterToken>,
+    /// The token of the small ping after the latest probe.
+    control_token: Option<RouterToken>,
     next_packet_id: u8,
+}
+
+impl MtuState {
+    fn needs_fragments(&self) -> bool {
+        self.lost_probe_count >= MIN_LOST_PROBES
+    }
 }
 
 struct PacketFragment {
@@ -114,7 +125,7 @@ impl Router {
             && let Some(state) = self.links.get_mtu_state(link)
         {
             state.large_packet_count = state.large_packet_count.saturating_add(1);
-            return !state.needs_fragments;
+            return !state.needs_fragments();
         }
         true
     }
@@ -133,55 +144,58 @@ impl Router {
         }
     }
 
-    /// Sends a ping of [`MAX_PACKET_BYTES`] on `link` if one is due. Each repetition also sends one
-    /// in fragments. Only an arrival on `link` causes this call, so a dead link gets no probes.
-    pub(super) fn probe_mtu(&mut self, now: Instant, link: Link, peer_id: PeerId) -> Option<()> {
+    /// Sends a ping of [`MAX_PACKET_BYTES`] on `link` if one is due. A small ping follows each repetition,
+    /// because a queue delays both alike. Only an arrival on `link` causes this call, so a dead link gets no probes.
+    pub(super) fn probe_mtu(&mut self, now: Instant, link: Link) -> Option<()> {
         let state = self.links.get_mtu_state(link)?;
-        (state.large_packet_count >= PACKETS_PER_PROBE && state.backoff.is_due(now))
-            .then_some(())?;
+        let is_repetition = state.probe_token.is_some();
+        (state.large_packet_count >= PACKETS_PER_PROBE
+            && state.backoff.is_due(now)
+            && (is_repetition || !self.retry_budget.is_overloaded(now)))
+        .then_some(())?;
         if !self.links.is_validated(link) {
             self.challenge_link(now, link);
             return None;
         }
-        let new_tokens = [self.generate_random(), self.generate_random()];
+        let (peer_id, new_token) = (self.links.get_peer_id(link)?, self.generate_random());
         let state = self.links.get_mtu_state(link)?;
-        let is_repetition = state.backoff.attempt_count > 0;
-        state.backoff.try_start_attempt(now, RESPONSE_TIMEOUT);
-        let tokens = state.tokens.filter(|_| is_repetition).unwrap_or(new_tokens);
-        state.tokens = Some(tokens);
-        let should_try_fragments = is_repetition && !state.needs_fragments;
-        let packet = self.seal_probe(peer_id, tokens[0])?;
-        self.caused_bytes += packet.len() as u64;
-        self.transmits.push_back(Transmit { link, packet });
-        if should_try_fragments {
-            let packet = self.seal_probe(peer_id, tokens[1])?;
-            self.queue_fragments(link, &packet);
+        let budget = (&*self.retry_budget, RetryClass::Foreground);
+        (state
+            .backoff
+            .try_start_budgeted_attempt(now, RESPONSE_TIMEOUT, budget))
+        .then_some(())?;
+        let token = *state.probe_token.get_or_insert(new_token);
+        state.control_token = (is_repetition && !state.needs_fragments()).then_some(new_token);
+        let control_ping = state.control_token.map(|token| RouterFrame::Ping { token });
+        let mut probe = RouterFrame::Ping { token }.encode();
+        // Each zero is an empty frame, which the receiver skips.
+        probe.resize(MAX_FRAMES_BYTES + FORWARD_OVERHEAD_BYTES, 0);
+        for frames in std::iter::once(probe).chain(control_ping.map(|ping| ping.encode())) {
+            let packet = self.seal_frames(peer_id, frames)?;
+            self.caused_bytes += packet.len() as u64;
+            self.transmits.push_back(Transmit { link, packet });
         }
         Some(())
     }
 
-    fn seal_probe(&mut self, peer_id: PeerId, token: RouterToken) -> Option<Vec<u8>> {
-        let mut frames = RouterFrame::Ping { token }.encode();
-        // Each zero is an empty frame, which the receiver skips.
-        frames.resize(MAX_FRAMES_BYTES + FORWARD_OVERHEAD_BYTES, 0);
-        self.seal_frames(peer_id, frames)
-    }
-
-    /// Records the answer to a probe, if `token` is that of one.
+    /// Records the answer to a probe or to the small ping after it, if `token` is that of one.
     pub(super) fn handle_probe_answer(&mut self, now: Instant, link: Link, token: RouterToken) {
-        if let Some(state) = self.links.get_mtu_state(link)
-            && let Some(tokens) = state.tokens
-            && let Some(index) = tokens.iter().position(|own| are_tokens_equal(*own, token))
-        {
-            state.needs_fragments = index == 1;
-            state.large_packet_count = 0;
-            // Packet loss may have hit the whole probes, so they continue at doubling intervals.
-            if !state.needs_fragments {
-                state.tokens = None;
-                state.backoff = AttemptBackoff {
-                    attempt_count: 0,
-                    next_attempt_at: Some(now + PROBE_INTERVAL),
-                };
+        let Some(state) = self.links.get_mtu_state(link) else {
+            return;
+        };
+        let is_answered = |own: &mut RouterToken| are_tokens_equal(*own, token);
+        if state.probe_token.take_if(is_answered).is_some() {
+            *state = MtuState {
+                next_packet_id: state.next_packet_id,
+                ..MtuState::default()
+            };
+            state.backoff.next_attempt_at = Some(now + PROBE_INTERVAL);
+        } else if state.control_token.take_if(is_answered).is_some() {
+            state.lost_probe_count += 1;
+            match state.needs_fragments() {
+                // Packet loss may have hit the probes, so they continue at doubling intervals.
+                true => state.large_packet_count = 0,
+                false => state.backoff.next_attempt_at = None,
             }
         }
     }

@@ -390,6 +390,8 @@ impl Router {
         let (trial_count, interval) = match PeerAddress::MAX_INTRODUCERS - introducers.working_count
         {
             _ if introducers.next_trial_at.is_some_and(|time| now < time) => return,
+            // The silent introducer may only be busy, and each new address is sent to all neighbors.
+            _ if introducers.working_count > 0 && self.retry_budget.is_overloaded(now) => return,
             0 => (usize::from(is_crowded), KEEP_ALIVE_INTERVAL),
             _ if has_pending_trial => (TRIAL_BATCH_SIZE, RESPONSE_TIMEOUT / 2),
             missing_count => (missing_count, RESPONSE_TIMEOUT / 2),

@@ -10,14 +10,19 @@ use tokio::time::Instant;
 
 use super::fragments::MtuState;
 use super::packet::{RouterFrame, RouterToken, are_tokens_equal, compute_token};
+use super::routes::AttemptBackoff;
 use super::table::LruTable;
 use super::{RESPONSE_TIMEOUT, Route, Router, Transmit};
+use crate::RetryClass;
 
 /// A source address may be forged, so it receives at most this multiple of the bytes that it sent,
 /// plus one ping, until it answers a ping. QUIC has the same limit.
 pub(crate) const AMPLIFICATION_FACTOR: usize = 3;
 /// A token is valid in its period and the next.
 const TOKEN_PERIOD_SECONDS: u64 = 10;
+/// The interval of the challenges of a link starts at this value, and doubles [`MAX_CHALLENGE_DOUBLINGS`] times.
+const MIN_CHALLENGE_INTERVAL: Duration = RESPONSE_TIMEOUT.checked_div(2).unwrap();
+const MAX_CHALLENGE_DOUBLINGS: u32 = 5;
 /// The bound on each queue of postponed packets.
 const MAX_POSTPONED_PACKETS: usize = 2048;
 /// How long a packet waits for the validation of its link.
@@ -75,7 +80,7 @@ struct LinkState {
     has_received_packet: bool,
     /// The bytes that may be sent before validation.
     allowance_bytes: i64,
-    next_challenge_at: Instant,
+    challenge_backoff: AttemptBackoff,
     mtu: MtuState,
 }
 
@@ -150,7 +155,7 @@ impl LinkTable {
             is_validated: matches!(link, Link::TcpOutgoing(_)),
             has_received_packet: false,
             allowance_bytes: 0,
-            next_challenge_at: now,
+            challenge_backoff: AttemptBackoff::default(),
             mtu: MtuState::default(),
         };
         if self.states.is_full() && self.states.get(&link).is_none() {
@@ -281,13 +286,12 @@ impl Router {
     /// Whether `link` needs a ping for its validation now. If so, the caller sends one.
     pub(super) fn start_challenge(&mut self, now: Instant, link: Link) -> bool {
         self.links.states.get_mut(&link).is_some_and(|state| {
-            let is_due = !state.is_validated
+            let backoff = &mut state.challenge_backoff;
+            backoff.attempt_count = backoff.attempt_count.min(MAX_CHALLENGE_DOUBLINGS);
+            let budget = (&*self.retry_budget, RetryClass::Foreground);
+            !state.is_validated
                 && (state.allowance_bytes >= 0 || !link.is_udp())
-                && now >= state.next_challenge_at;
-            if is_due {
-                state.next_challenge_at = now + RESPONSE_TIMEOUT / 2;
-            }
-            is_due
+                && backoff.try_start_budgeted_attempt(now, MIN_CHALLENGE_INTERVAL, budget)
         })
     }
 
@@ -354,7 +358,8 @@ impl Router {
         RouterFrame::Ping { token }
     }
 
-    /// Whether `token` is from a recent ping on `link`. If so, the link is validated.
+    /// Whether `token` is from a recent ping on `link`. If so, the link is validated. A late pong
+    /// causes no challenge, whose pong would be as late.
     pub(super) fn validate_link(
         &mut self,
         now: Instant,
@@ -363,10 +368,13 @@ impl Router {
         token: RouterToken,
     ) -> bool {
         let is_valid = self.is_recent_token(now, peer_id, Route::Direct(link), token);
-        if is_valid
-            && let Some(state) = self.links.states.get_mut(&link)
-            && !std::mem::replace(&mut state.is_validated, true)
-        {
+        let Some(state) = self.links.states.get_mut(&link) else {
+            return is_valid;
+        };
+        if !is_valid {
+            let next_attempt_at = &mut state.challenge_backoff.next_attempt_at;
+            *next_attempt_at = Some(now + MIN_CHALLENGE_INTERVAL).max(*next_attempt_at);
+        } else if !std::mem::replace(&mut state.is_validated, true) {
             for (time, transmit) in std::mem::take(&mut self.links.unvalidated_packets) {
                 match transmit.link == link {
                     _ if now - time >= VALIDATION_TIMEOUT => {}

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::packet::{QUIC_LONG_HEADER_BIT, RouterFrame};
 use super::routes::AttemptBackoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortPeerId, Trust};
-use crate::{PeerAddress, Traffic};
+use crate::{PeerAddress, RetryClass, Traffic};
 
 /// A connection loads its first hop for this long after its latest packet.
 const QUIC_ACTIVITY_PERIOD: Duration = Duration::from_millis(300);
@@ -124,7 +124,7 @@ impl Router {
         let is_silent = std::mem::replace(&mut peer.has_unanswered_packet, true)
             && peer.probe_backoff.try_start_attempt(now, RESPONSE_TIMEOUT)
             && peer.probe_backoff.attempt_count > 1;
-        if is_silent {
+        if is_silent && (self.retry_budget).try_spend(now, RetryClass::Foreground, 1) {
             self.verify_introducers(now);
             let advertised = self
                 .list_peer_route_groups(now, peer_id)

@@ -66,6 +66,8 @@ pub(super) struct AddressMeasurement {
     /// The latest such observers, newest first.
     observers: VecDeque<(PeerId, SocketAddr)>,
     next_report_at: Option<Instant>,
+    /// The requests for a report since the latest one. Their intervals double.
+    report_request_count: u32,
     /// The result of the latest check.
     pub is_public: Option<bool>,
     pub has_configured_relay: bool,
@@ -217,7 +219,9 @@ impl Router {
         };
         let is_due = (measurement.next_report_at).is_none_or(|time| now + lead_time >= time);
         if is_due {
-            measurement.next_report_at = Some(now + lead_time + RESPONSE_TIMEOUT);
+            let interval = RESPONSE_TIMEOUT.saturating_mul(1 << measurement.report_request_count);
+            measurement.report_request_count += u32::from(interval < ADDRESS_REPORT_INTERVAL / 2);
+            measurement.next_report_at = Some(now + lead_time + interval);
         }
         is_due && !self.is_relay
     }
@@ -232,6 +236,7 @@ impl Router {
         let was_public = self.is_public();
         let measurement = &mut self.measurement;
         measurement.next_report_at = Some(now + ADDRESS_REPORT_INTERVAL);
+        measurement.report_request_count = 0;
         if self.is_relay
             || (measurement
                 .observed_address

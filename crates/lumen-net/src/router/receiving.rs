@@ -46,6 +46,9 @@ impl Router {
                 (self.answer_relay_query(link, proof, sender_id)).map(|()| Received::Control)
             }
         };
+        if received.is_some() {
+            self.probe_mtu(now, link);
+        }
         if self.links.is_udp_blocked() != was_udp_blocked {
             self.peers
                 .values_mut()
@@ -65,7 +68,6 @@ impl Router {
         self.links.insert_link(now, link, peer_id, bytes);
         self.links.record_activity(now, link);
         self.first_contact.record_arrival(now);
-        self.probe_mtu(now, link, peer_id);
     }
 
     fn handle_quic<'a>(
@@ -172,7 +174,7 @@ impl Router {
             _ => None,
         };
         let (mut payload, mut answers, mut kinds) = (None, Vec::new(), Vec::new());
-        let mut is_fresh = false;
+        let (mut has_pong, mut is_fresh) = (false, false);
         for frame in frames {
             let kind = std::mem::discriminant(frame);
             if kinds.contains(&kind) {
@@ -192,6 +194,7 @@ impl Router {
                     },
                     Route::Direct(link),
                 ) => {
+                    has_pong = true;
                     self.handle_probe_answer(now, link, token);
                     is_fresh = self.validate_link(now, sender_id, link, token);
                     if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
@@ -285,7 +288,7 @@ impl Router {
         if let Some(source) = udp_source
             && !self.first_contact.is_exempt(sender_id)
             && ((!answers.is_empty() && self.start_challenge(now, route.link()))
-                || self.request_address_report(now, source))
+                || ((is_fresh || !has_pong) && self.request_address_report(now, source)))
         {
             answers.push(self.create_ping(now, sender_id, route));
         }

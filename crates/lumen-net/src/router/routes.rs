@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::links::is_local_address;
 use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, RouterFrame, ShortPeerId};
 use super::{Link, RESPONSE_TIMEOUT, Router, Trust};
-use crate::{Introducer, PeerAddress, Traffic};
+use crate::{Introducer, PeerAddress, RetryBudget, RetryClass, Traffic};
 
 /// NATs and firewalls keep an idle UDP mapping for 30 s.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(25);
@@ -90,6 +90,18 @@ impl AttemptBackoff {
             self.attempt_count += 1;
         }
         is_due
+    }
+
+    /// The same, but each attempt after the first needs a token of `budget`.
+    pub fn try_start_budgeted_attempt(
+        &mut self,
+        now: Instant,
+        first_interval: Duration,
+        (budget, class): (&RetryBudget, RetryClass),
+    ) -> bool {
+        self.is_due(now)
+            && (self.attempt_count == 0 || budget.try_spend(now, class, 1))
+            && self.try_start_attempt(now, first_interval)
     }
 }
 
@@ -432,8 +444,12 @@ impl Router {
         if route.is_direct_udp() || self.links.is_udp_blocked() {
             return None;
         }
-        let peer = self.get_peer(now, peer_id);
-        if !peer.punch_backoff.try_start_attempt(now, RESPONSE_TIMEOUT) {
+        let peer = self.peers.get_mut(&peer_id.into())?;
+        let budget = (&*self.retry_budget, RetryClass::Background);
+        // A retransmission to a busy peer passes a forwarder although the direct route is open.
+        if peer.get_route(now).is_some_and(Route::is_direct_udp)
+            || !(peer.punch_backoff).try_start_budgeted_attempt(now, RESPONSE_TIMEOUT, budget)
+        {
             return None;
         }
         peer.traversal_bytes = Some(0);

@@ -4,6 +4,7 @@ mod authentication;
 mod forwarding;
 mod introducers;
 mod limited_reachability;
+mod overload;
 mod reachability;
 mod round;
 mod small_mtu;

@@ -87,6 +87,35 @@ async fn packets_just_above_the_smallest_mtu_start_a_probe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn queue_that_delays_or_drops_probes_causes_no_fragment() {
+    for drop_count in [0, 2] {
+        let (fixture, [sender, receiver]) = create_fragmenting_pair(HostKind::Public).await;
+        let mut probe_count = 0;
+        fixture.switch.packets.set_filter(move |_, sent| {
+            let is_probe = sent.transmit.packet.len() == lumen_net::MAX_PACKET_BYTES;
+            probe_count += usize::from(is_probe);
+            (!is_probe || probe_count > drop_count).then_some(Duration::from_secs(2))
+        });
+        for _ in 0..200 {
+            for (peer, other, payload) in [
+                (&sender, &receiver, &[0; 900][..]),
+                (&receiver, &sender, &[]),
+            ] {
+                let address = other.get_address();
+                (peer.host)
+                    .with_router(|router, now| router.send_notification(now, &address, payload));
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        let packets = fixture.switch.packets.list_packets();
+        assert!(
+            (packets.iter()).any(|sent| sent.transmit.packet.len() == lumen_net::MAX_PACKET_BYTES)
+        );
+        assert_eq!(count_fragments(&fixture), 0, "drop_count = {drop_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn reassembly_accepts_any_order_and_refuses_unknown_links_and_invalid_headers() {
     let (_fixture, [sender, receiver]) = create_fragmenting_pair(HostKind::Public).await;
     let link = Link::Udp(sender.get_address().socket_addresses[0]);
