@@ -360,6 +360,36 @@ so that row is not comparable with the table of 4,000 peers.
 
 The slowest are now slow mostly because of their join, which took up to 1 s, and no longer because of repairs elsewhere: the 283 returns after the loss of 5% of the machines had a p99 of 1.70 s, and the 300 before it 1.58 s.
 
+## Among 40,000 peers: 87693004
+
+Real processes on 500 machines with 80 peers per core, one run; [its entry](run-of-40000-peers.md) has the faults. The table has only what that run recorded. The limit is that of `ordinary_week`, 0.46 s.
+
+| Returns that lack 10,000 records | Count | 50% | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| All, from process start to `complete` | About 2,000 | 1.4 s, 3 times the limit | Not kept | 9.9 s, 22 times | 74 s |
+| On a hub with 4 cores, by the peer's log | 54 | 0.88 s | 1.2 s | | 2.0 s |
+| On a core that was under 55% busy | 1,222 | 1.2 s | 1.7 s | 2.9 s | 13.5 s |
+| 55 to 75% busy | 622 | 1.5 s | 2.9 s | 6.9 s | 18.7 s |
+| Over 75% busy | 70 | 2.8 s | 12.2 s | | 30.2 s |
+
+| Step | Mean of the fastest 90% | Of the slowest 10% |
+|---|---|---|
+| Join | 0.30 s | 0.66 s |
+| Discovery | 0.26 s | 0.63 s |
+| Verification, with its wait for the core | 0.6 s | 2.2 s |
+
+**The last ones were last because their machine was busy,** and it was busy with overhead. The limits tester, a model, profiled 320 real peers of 69876ded on one machine, in one run.
+The floors are arithmetic, for the same packets and cryptography, at 11 µs per datagram.
+
+| Cost in all peers | CPU time | Floor | Packets | Share of a peer's 2.0 ms/s at the design's load |
+|---|---|---|---|---|
+| An idle peer, per second | 1.16 ms | 0.05 ms | 2.9 | 58% |
+| A write | 9.95 ms | 1.4 ms | 28 | 37% |
+| A hit without a quorum; a miss | 1.41; 2.26 ms | 0.09; 0.27 ms | 3.8; 14.5 | 5% |
+
+**Not measured in that run:** the quantiles of each step; a return's time on the core, waiting for the core and on the link; and the machines' time in programs, in the kernel and on the disk.
+Its few figures came from scripts beside the benchmark. `lumen-bench check` now prints all of these as two tables.
+
 ## The full tables of 7c511f11
 
 ### Catch-up

@@ -1,5 +1,6 @@
 //! The history file of one machine: what its clients, faults and disk inspections observed.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::Partition;
 use crate::plan::Plan;
+use crate::process_usage::MachineTimes;
 
 /// The name includes the format version.
 const HISTORY_FILE: &str = "history-v2";
@@ -113,6 +115,18 @@ pub enum Entry {
         read: WithdrawalAnswer,
         listing: WithdrawalAnswer,
     },
+    /// The use of the machine's cores since the previous such entry.
+    MachineTimes(MachineTimes),
+    /// A peer that returned with a week-old disk is complete.
+    ReturnProfiled(ReturnProfile),
+}
+
+/// Where the time of a return went.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReturnProfile {
+    pub duration_ms: u32,
+    /// The steps of the peer's `caught up` log line, and its use of the core and the link.
+    pub times_ms: BTreeMap<String, u32>,
 }
 
 /// What an answer about a withdrawn record has.

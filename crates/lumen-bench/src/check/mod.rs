@@ -8,6 +8,7 @@ mod run;
 mod shards;
 #[cfg(test)]
 mod tests;
+mod time_tables;
 mod withdrawals;
 
 use std::collections::BTreeSet;

@@ -13,6 +13,7 @@ use super::archive::ArchiveReport;
 use super::replicas::{self, CatchUps, Convergence, FinalStates, HolderCoverage};
 use super::requests::{Activity, Durations, get_start_time};
 use super::run::Run;
+use super::time_tables::TimeTables;
 use super::withdrawals::check_withdrawals;
 use crate::history::{Entry, Usage};
 
@@ -43,6 +44,7 @@ pub(super) struct RunReport {
     formation: Durations,
     catch_ups: CatchUps,
     archive: ArchiveReport,
+    time_tables: TimeTables,
     withdrawn_answer_count: usize,
     convergence: Convergence,
     outside_partitions: Activity,
@@ -150,6 +152,7 @@ impl RunReport {
             .collect();
         Self {
             archive: ArchiveReport::new(run, &mut violations),
+            time_tables: TimeTables::new(run),
             withdrawn_answer_count: check_withdrawals(run, &mut violations),
             violations,
             peers_without_convergence_verdict: judged_peers
@@ -219,6 +222,7 @@ impl RunReport {
             format_items(&self.catch_ups.incomplete_peers)
         );
         self.archive.print_text();
+        self.time_tables.print_text();
         println!(
             "Right answers about withdrawn records: {}",
             self.withdrawn_answer_count

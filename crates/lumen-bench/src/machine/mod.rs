@@ -6,6 +6,7 @@ mod listings;
 mod loading;
 mod observed_peer;
 mod reads;
+mod return_profile;
 mod schedule;
 mod slot;
 mod withdrawals;
@@ -34,6 +35,7 @@ use crate::network::{
     AddressPlan, MAX_RELAY_COUNT, NetworkArguments, ShapedNetwork, Tunnel, namespace,
 };
 use crate::plan::{Plan, RecordGenerator, format_machine_name, get_true_time, sleep_until};
+use crate::process_usage::MachineTimes;
 use crate::summary::write_summary;
 
 /// The file in the founder's history directory that holds the ticket.
@@ -325,11 +327,14 @@ impl Machine {
 
     async fn record_heartbeats(&self) -> anyhow::Result<()> {
         loop {
+            let initial_times = MachineTimes::read_totals()?;
             for _ in 0..HEARTBEATS_PER_USAGE_ENTRY {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
                 self.record_entry(Entry::Heartbeat)?;
                 self.history.sync_file().await?;
             }
+            let times = MachineTimes::read_totals()?.subtract_times(initial_times);
+            self.record_entry(Entry::MachineTimes(times))?;
             self.record_entry(Entry::Usage(self.usage.take()))?;
             self.record_entry(Entry::PublicUsage(self.public_usage.take()))?;
             self.record_entry(Entry::SyncUsage(self.sync_usage.take()))?;

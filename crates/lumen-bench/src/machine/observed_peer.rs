@@ -17,6 +17,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, timeout};
 
+use super::return_profile::ReturnProfiler;
 use super::{Machine, TICKET_FILE};
 use crate::archive::stores::{delete_random_records, inspect_store};
 use crate::history::{Entry, SyncUsage, Usage};
@@ -54,6 +55,8 @@ pub(super) struct ObservedPeer<'a> {
     samples: Samples,
     /// The records of the archive that the peer lacked at its latest return.
     missed_ids: Arc<HashSet<IdPrefix>>,
+    /// Set from a return until the peer is complete.
+    return_profiler: Option<ReturnProfiler>,
 }
 
 /// The latest observations since the peer came online.
@@ -100,6 +103,7 @@ impl<'a> ObservedPeer<'a> {
             process: None,
             samples: Samples::default(),
             missed_ids: Arc::default(),
+            return_profiler: None,
         };
         peer.set_clock_lag(Duration::ZERO);
         Ok(peer)
@@ -297,6 +301,7 @@ impl<'a> ObservedPeer<'a> {
     }
 
     pub fn kill_process(&mut self) -> anyhow::Result<()> {
+        self.return_profiler = None;
         self.record_offline()?;
         if let Some(mut process) = self.process.take() {
             process.kill();
@@ -331,7 +336,8 @@ impl<'a> ObservedPeer<'a> {
         Ok(())
     }
 
-    pub fn record_return(&self) -> anyhow::Result<()> {
+    pub fn record_return(&mut self) -> anyhow::Result<()> {
+        self.return_profiler = Some(ReturnProfiler::start(self.host.as_ref()));
         self.machine.record_entry(Entry::Returning {
             peer_id: self.peer_id.context("the peer has never started")?,
             slot_index: self.slot_index,
@@ -502,6 +508,10 @@ impl<'a> ObservedPeer<'a> {
                 started_at,
                 fetched_record_count: status.sync.records_received,
             })?;
+            if let Some(profiler) = self.return_profiler.take() {
+                let profile = profiler.finish(self.get_process()?, &self.spec, self.host.as_ref());
+                self.machine.record_entry(Entry::ReturnProfiled(profile))?;
+            }
             is_inspection_due |= started_at > plan.get_load_start();
         }
         if is_inspection_due {
