@@ -12,15 +12,13 @@ use lumen_query::{Members, encode_object};
 use super::columns::{
     MAX_COLUMN_COUNT, check_column_count, check_column_names, get_column_role, hash_column_name,
 };
-use super::comparison::{DroppedRow, RowIdentity, hash_source, list_key_columns};
+use super::comparison::{DoubtfulRow, DroppedRow, RowIdentity, hash_source, list_key_columns};
 use super::coordinates::CoordinateFilter;
 use super::datasets::{RowHashes, WithholdingReason, hash_texts};
 use super::formats::{InputFile, check_repeated_cells};
 use super::json_filter::{JsonFilter, Value, visit_cells};
 use super::locations::RowLocations;
-use super::privacy::{
-    PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark, is_unclear_mark,
-};
+use super::privacy::{PrivacyFilter, RowFindings, RowMark, find_row_mark, has_annotation_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
@@ -30,9 +28,6 @@ use super::{
     SOURCE_COLUMN, TableSummary, ValidatedFile,
 };
 use lumen_client::record_file::write_entry;
-
-/// The [`RowCollector::row_mark`] of a row that its sheet hides.
-pub const HIDDEN_ROW_MARK: &str = "it is hidden";
 
 /// In a Darwin Core Archive: the hash of a core row's ID, and whether the row is that one or extends it.
 pub type RowLink = (u64, bool);
@@ -49,12 +44,12 @@ pub struct RowCollector<'a> {
     /// Why all rows of the current table are private.
     pub table_mark: Option<String>,
     /// Why the next row is private, apart from its cells.
-    pub row_mark: Option<String>,
+    pub row_mark: Option<RowMark>,
     pub row_link: Option<RowLink>,
     /// Whether the header of the current table has a name twice.
     pub has_repeated_names: bool,
-    /// What extension rows inherit: the text of the timestamp, and whether the row is private.
-    core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
+    /// What extension rows inherit: the text of the timestamp, and for a private row whether its mark is certain.
+    core_rows: foldhash::HashMap<u64, (Box<str>, Option<bool>)>,
     /// The core rows that `--invalid-coordinates skip` omits, and the number of their extension rows.
     skipped_core_ids: foldhash::HashSet<u64>,
     skipped_extension_count: usize,
@@ -266,9 +261,10 @@ impl<'a> RowCollector<'a> {
         })
     }
 
-    /// Makes the core row with the hash `id`, and so all its extension rows, private.
-    pub fn mark_core_row(&mut self, id: u64) {
-        self.core_rows.entry(id).or_default().1 = true;
+    /// Makes the core row with the hash `id`, and so all its extension rows, private because of `mark`.
+    pub fn mark_core_row(&mut self, id: u64, mark: &RowMark) {
+        let certainty = &mut self.core_rows.entry(id).or_default().1;
+        *certainty = Some(mark.is_certain).max(*certainty);
     }
 
     /// Takes from a core row that is not published what its extension rows inherit.
@@ -280,23 +276,27 @@ impl<'a> RowCollector<'a> {
     /// Adds the marks from outside the row to `mark`, and returns the text of its timestamp.
     fn link_row(
         &mut self,
-        mark: &mut Option<String>,
+        mark: &mut Option<RowMark>,
         cells: &[(&str, &str)],
     ) -> anyhow::Result<String> {
         let text = self.timestamps.join_cells(cells)?;
-        let outer_mark = self.row_mark.take().or_else(|| self.table_mark.clone());
-        *mark = mark.take().or(outer_mark);
+        // A title or a note can be about something else than the rows.
+        let table_mark = self.table_mark.as_ref().map(RowMark::new_doubtful);
+        *mark = RowMark::select_strongest([mark.take(), self.row_mark.take(), table_mark]);
         let Some((id, is_core)) = self.row_link.take() else {
             return Ok(text);
         };
         let core_row = self.core_rows.get(&id);
-        if mark.is_none() && matches!(core_row, Some((_, true))) {
-            *mark = Some("its core row or one of that row's extension rows is private".into());
-        }
+        let core_mark = core_row.and_then(|row| row.1).map(|is_certain| RowMark {
+            description: "its core row or one of that row's extension rows is private".into(),
+            is_certain,
+        });
+        *mark = RowMark::select_strongest([mark.take(), core_mark]);
         if let Some((core_text, _)) = core_row.filter(|_| !is_core && text.is_empty()) {
             return Ok(core_text.to_string());
         } else if is_core && (mark.is_some() || !text.is_empty()) {
-            self.core_rows.insert(id, (text[..].into(), mark.is_some()));
+            let certainty = mark.as_ref().map(|mark| mark.is_certain);
+            self.core_rows.insert(id, (text[..].into(), certainty));
         }
         Ok(text)
     }
@@ -321,15 +321,20 @@ impl<'a> RowCollector<'a> {
         let timestamp_text = self.link_row(&mut findings.mark, cells)?;
         let (options, details) = (self.options, &mut self.details);
         let describe_row = || self.locations.describe_current_line(line_number);
+        let mut add_doubt = |cause: &str, dropped_index| {
+            details.doubtful_rows.push(DoubtfulRow {
+                content_hash: hash_texts(cells.iter().map(|(_, text)| *text)),
+                location: describe_row(),
+                cause: cause.into(),
+                dropped_index,
+            })
+        };
         if !self.privacy.filter_row(&findings, describe_row) {
+            if let Some(mark) = findings.mark.filter(|mark| !mark.is_certain) {
+                add_doubt(&mark.description, Some(details.dropped_rows.len() as u32));
+            }
             let row = DroppedRow::from_payload(&payload, describe_row(), options);
-            let is_hidden = findings.mark.as_deref() == Some(HIDDEN_ROW_MARK);
-            let unclear_mark = findings.mark.filter(|mark| is_unclear_mark(mark));
-            (details.dropped_rows).extend(row.map(|row| DroppedRow {
-                is_hidden,
-                unclear_mark,
-                ..row
-            }));
+            details.dropped_rows.extend(row);
             return Ok(());
         }
         if cells.iter().all(|(_, text)| text.trim().is_empty()) {
@@ -339,11 +344,13 @@ impl<'a> RowCollector<'a> {
         {
             self.skipped_core_ids
                 .extend(row_link.and_then(|(id, is_core)| is_core.then_some(id)));
+            add_doubt("its coordinates are invalid", None);
             return Ok(());
         } else if let Some((id, false)) = row_link
             && self.skipped_core_ids.contains(&id)
         {
             self.skipped_extension_count += 1;
+            add_doubt("the coordinates of its core row are invalid", None);
             return Ok(());
         }
         let source_cell = options.source.as_deref().map(|name| (SOURCE_COLUMN, name));
@@ -362,6 +369,7 @@ impl<'a> RowCollector<'a> {
             RecordError::PayloadTooLarge(payload.len())
         );
         if !self.timestamps.add_row(&timestamp_text, describe_row)? {
+            add_doubt("it has no date", None);
             return Ok(());
         }
         for (name, text) in cells.iter().copied().chain(source_cell) {

@@ -13,7 +13,7 @@ use lumen_core::Timestamp;
 use lumen_query::Members;
 use rayon::prelude::*;
 
-use super::comparison::DroppedRow;
+use super::comparison::{DoubtfulRow, DroppedRow};
 use super::datasets::{NamedLines, RowHashes, WithholdingReason};
 use super::formats::InputFile;
 use super::locations::RowLocations;
@@ -38,6 +38,8 @@ pub(super) struct RowDetails {
     /// Those that have an included private value, by its column and whether that is private as a whole.
     pub private_cells: IndexMap<(String, bool), Vec<usize>>,
     pub dropped_rows: Vec<DroppedRow>,
+    /// Every omitted row that has no certain mark, and that no option names by its line.
+    pub doubtful_rows: Vec<DoubtfulRow>,
     /// The dropped rows, the skipped ones, and the observations after `--last-line`.
     pub omitted_rows: Vec<OmittedRow>,
     /// By row index, the [`RowHashes::content`]. Empty unless this import or an earlier one omits rows.

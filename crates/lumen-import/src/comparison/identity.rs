@@ -68,10 +68,6 @@ pub struct DroppedRow {
     /// The columns with a mark, and that of `--source`.
     pub ignored_columns: Vec<u64>,
     pub identity: RowIdentity,
-    /// Whether it is only hidden in its sheet.
-    pub is_hidden: bool,
-    /// Its mark, if that is only a flag without a clear answer.
-    pub unclear_mark: Option<String>,
 }
 
 impl DroppedRow {
@@ -85,8 +81,6 @@ impl DroppedRow {
         let key_columns = list_key_columns(options);
         Some(Self {
             location,
-            is_hidden: false,
-            unclear_mark: None,
             identity: RowIdentity::from_members(&members, &key_columns, &ignored_columns),
             ignored_columns,
         })

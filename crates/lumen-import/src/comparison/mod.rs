@@ -3,6 +3,7 @@
 mod copy_hint;
 mod corrections;
 mod digest_cache;
+mod doubts;
 mod foreign_records;
 mod history;
 mod identity;
@@ -20,6 +21,7 @@ use std::io;
 
 use anyhow::ensure;
 pub use digest_cache::{DigestCache, RETRACTION_DIGEST};
+pub use doubts::DoubtfulRow;
 pub use history::extend_history;
 pub use identity::{DEFAULT_KEY_COLUMN, DroppedRow, RowIdentity, hash_source, list_key_columns};
 use itertools::Itertools;
@@ -174,7 +176,7 @@ impl<'a> Comparison<'a> {
         let mut dataset = settings.update_dataset(self.file, !self.keys.is_empty(), now)?;
         dataset.unproven_ids = Some(plan.unproven_ids.iter().copied().sorted().collect());
         dataset.unlogged_record_sum = plan.unlogged_sum.unwrap_or(dataset.unlogged_record_sum);
-        dataset.has_checked_marks |= plan.exposed_indexes.is_empty() && plan.missing_count == 0;
+        self.update_answered_doubts(&mut dataset, plan);
         // Only an import with new rows has asked about the withheld ones.
         let stored_dataset = settings.get_stored_dataset().filter(|_| !has_new_rows);
         dataset.layout_hash =

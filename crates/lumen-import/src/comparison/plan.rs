@@ -58,6 +58,8 @@ pub struct ImportPlan {
     pub review: WithheldReview,
     /// With `--replace`: the record of each published row.
     pub record_ids: Vec<Option<RecordId>>,
+    /// Whether a record of the dataset equals no row that the import publishes or finds published.
+    pub has_unequal_members: bool,
     /// The records of the dataset that the file lacks, and that stay.
     pub missing_count: usize,
     pub missing_examples: Vec<String>,
@@ -136,6 +138,7 @@ impl Comparison<'_> {
         }
         plan.omitted_columns = self.find_omitted_columns(&published.narrow_records, &plan)?;
         let (members, other_rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| it.is_member);
+        plan.has_unequal_members = !members.is_empty();
         let recent_ids = self.find_recent_records(&mut published, &owners, &mut plan)?;
         self.select_foreign_rows(other_rows, &members, &recent_ids, &owners, &mut plan);
         let mut missing_rows = self.classify_rows(members, &owners, pending_ids, &mut plan);

@@ -295,7 +295,7 @@ fn has_date(payload: &[u8]) -> bool {
 }
 
 /// As in `5 rows (line 2, line 3, line 7, ...)`.
-fn format_examples(count: usize, examples: impl Iterator<Item = String>) -> String {
+pub(super) fn format_examples(count: usize, examples: impl Iterator<Item = String>) -> String {
     let mut examples = Vec::from_iter(examples.take(MAX_EXAMPLE_COUNT));
     examples.extend((count > examples.len()).then(|| "...".into()));
     format!("{} ({})", format_count(count, "row"), examples.join(", "))

@@ -58,7 +58,7 @@ pub struct Dataset {
     dropped_columns: BTreeSet<String>,
     /// The columns that some of several tables hide, each with the tables that publish it.
     table_columns: BTreeMap<String, BTreeSet<String>>,
-    /// By source, the values of `--table` before its latest import. The empty name stands for no option.
+    /// By source, the tables that it has read, without the latest `--table`. The empty name stands for an unknown one.
     imported_tables: BTreeMap<String, BTreeSet<String>>,
     /// The content hashes of the rows that `--keep-lines` has named.
     kept_rows: Vec<u64>,
@@ -75,8 +75,12 @@ pub struct Dataset {
     pub unlogged_record_sum: u64,
     /// Identifies the columns by which the withheld rows were last located.
     pub layout_hash: Option<u64>,
-    /// Whether an import has found none of its published rows private or missing. An earlier release knew fewer marks.
-    pub has_checked_marks: bool,
+    /// The hashes of the sources whose records have all equalled public rows since the upgrade. An earlier
+    /// release knew fewer marks.
+    pub checked_sources: BTreeSet<u64>,
+    /// By the hash of `--source`, those of the doubtful rows and unread tables of its latest import that are
+    /// known to have no record.
+    pub answered_doubts: BTreeMap<u64, Vec<u64>>,
     /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.
     pub answered_withdrawal_sum: u64,
     /// The columns that are private as a whole, and that `--private-columns include` has published.

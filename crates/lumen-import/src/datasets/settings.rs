@@ -40,11 +40,11 @@ pub const WITHHELD_ROWS: &str = "withheld-rows";
 pub const WITHDRAWN_ROWS: &str = "withdrawn-rows";
 /// The value of `--forget` for the records that have a row's key, but belong to another file.
 pub const FOREIGN_RECORDS: &str = "foreign-records";
-/// The value of `--forget` for the published rows that are now hidden, or not clearly marked.
+/// The value of `--forget` for the records that may be those of rows that are omitted without a certain mark.
 pub const PUBLISHED_ROWS: &str = "published-rows";
 /// The value of `--forget` for the published columns that are now hidden.
 pub const PUBLISHED_COLUMNS: &str = "published-columns";
-/// The value of `--forget` for the rows of the dataset's tables that `--table` does not select.
+/// The value of `--forget` for the records that may be those of tables that are not read.
 pub const OTHER_TABLES: &str = "other-tables";
 
 /// The columns that earlier imports of a dataset have dropped.
@@ -90,8 +90,8 @@ impl Dataset {
         let names = tables
             .entry(options.source.unwrap_or_default())
             .or_default();
-        names.extend(options.table.is_empty().then(String::new));
         names.extend(options.table);
+        names.extend(names.is_empty().then(String::new));
         tables
     }
 
@@ -555,8 +555,14 @@ impl Settings {
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
         let stored_tables = self.get_stored_dataset().map(Dataset::list_imported_tables);
         dataset.imported_tables = stored_tables.unwrap_or_default();
+        let source = self.options.source.clone().unwrap_or_default();
+        let tables = dataset.imported_tables.entry(source).or_default();
         if self.is_forgotten(OTHER_TABLES) {
-            (dataset.imported_tables).remove(self.options.source.as_deref().unwrap_or(""));
+            tables.clear();
+        }
+        if self.options.table.is_empty() {
+            let names = file.locations.iter_tables().map(|(name, _)| name);
+            tables.extend(names.pad_using(1, |_| "").map(String::from));
         }
         dataset.options = self.options.to_map();
         let names = format!("{REUSED_OPTIONS} {LINE_LIST_OPTIONS}");

@@ -20,7 +20,7 @@ use super::table_file::TableFile;
 use super::zip_content::{get_file_name, list_entries, resolve_path};
 use super::{InputFile, check_file_size, read_prefix};
 use crate::columns::get_column_role;
-use crate::privacy::find_row_mark;
+use crate::privacy::{RowMark, find_row_mark};
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
 use crate::{CORE_ID_COLUMN, Inclusion, QuestionKind, Quotes};
@@ -112,7 +112,7 @@ impl ZipReader<'_> {
     fn scan_table(
         &mut self,
         table: &DescriptorTable,
-        mut visit_row: impl FnMut(&Row, Option<String>) -> anyhow::Result<()>,
+        mut visit_row: impl FnMut(&Row, Option<RowMark>) -> anyhow::Result<()>,
     ) -> anyhow::Result<usize> {
         let mut row_count = 0;
         for location in &table.locations {
@@ -193,9 +193,10 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     let mut scan_failure = None;
     for (table, row_count) in tables.iter().zip(&mut row_counts).skip(1) {
         let result = archive.scan_table(table, |row, mark| {
-            if mark.is_some() || find_row_mark(name_cells(&table.fields, row)).is_some() {
+            let marks = [mark, find_row_mark(name_cells(&table.fields, row))];
+            if let Some(mark) = RowMark::select_strongest(marks) {
                 let id = hash_id(table, row).context("a marked row has no <coreid>")?;
-                collector.mark_core_row(id);
+                collector.mark_core_row(id, &mark);
                 has_links = true;
             }
             Ok(())
@@ -356,7 +357,7 @@ fn read_table_file(
 }
 
 /// `columns` is the result of [`TableFile::list_privacy_columns`].
-fn find_header_mark(columns: &[(usize, String)], row: &Row) -> Option<String> {
+fn find_header_mark(columns: &[(usize, String)], row: &Row) -> Option<RowMark> {
     let columns = columns.iter();
     find_row_mark(columns.map(|(index, name)| (name.as_str(), row.get_text(*index))))
 }

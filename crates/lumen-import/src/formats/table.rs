@@ -14,7 +14,7 @@ use super::row::Row;
 use super::row_classifier::RowClassifier;
 use super::text_kind::check_for_plain_text;
 use crate::columns::{check_column_count, check_column_names};
-use crate::privacy::DropList;
+use crate::privacy::{DropList, RowMark};
 use crate::row_errors::SuspiciousRow;
 use crate::rows::RowCollector;
 use crate::{Question, QuestionKind};
@@ -68,7 +68,7 @@ pub fn read_table(
     layout: &Layout,
     dialect: Option<Dialect>,
     rows: impl Iterator<Item = anyhow::Result<Row>>,
-    get_row_mark: impl Fn(u64) -> Option<String>,
+    get_row_mark: impl Fn(u64) -> Option<RowMark>,
     total_rows: &BTreeSet<u32>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {

@@ -21,8 +21,8 @@ use super::xml::{XmlEvent, walk_xml};
 use super::zip_content::find_entry;
 use super::{InputFile, check_file_size};
 use crate::columns::get_column_role;
-use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
-use crate::rows::{HIDDEN_ROW_MARK, RowCollector};
+use crate::privacy::{ColumnRole, DropList, RowMark, has_explicit_mark};
+use crate::rows::RowCollector;
 use crate::vocabulary::is_listed;
 use crate::{Inclusion, QuestionKind, format_excerpt, format_names};
 
@@ -238,6 +238,11 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
     }));
     let mut footer_mark = None;
     let cell_marks = RefCell::new(BTreeMap::new());
+    let add_cell_mark = |row_number: u64, mark: RowMark| {
+        let mut marks = cell_marks.borrow_mut();
+        let mark = RowMark::select_strongest([Some(mark), marks.remove(&row_number)]);
+        marks.extend(mark.map(|mark| (row_number, mark)));
+    };
     let check_cells = |sheet_row: anyhow::Result<SheetRow>| {
         let SheetRow { mut row, anomalies } = sheet_row?;
         let row_number = row.line_number;
@@ -253,7 +258,13 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                 let (role, label) = (get_column_role(name), row.get_text(index));
                 if role.marks_row(text) {
                     let mark = format!("column {name:?} stores {}", format_excerpt(text));
-                    cell_marks.borrow_mut().insert(row_number, mark);
+                    add_cell_mark(
+                        row_number,
+                        RowMark {
+                            description: mark,
+                            is_certain: role.has_clear_mark(text),
+                        },
+                    );
                 } else if text == "0"
                     && role.marks_row(label)
                     && !ColumnRole::AmbiguousFlag.marks_row(label)
@@ -275,7 +286,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                 let mark = format!(
                     "the text in column {name:?} may be hidden by its size, or by the color of its background"
                 );
-                cell_marks.borrow_mut().insert(row_number, mark);
+                add_cell_mark(row_number, RowMark::new_doubtful(mark));
             }
             match (anomaly.labeled_text, options.cell_labels) {
                 (Some(text), Some(Inclusion::Include)) => row = row.replace_text(index, &text),
@@ -294,10 +305,12 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
     first_rows.retain(|sheet_row| sheet_row.row.line_number > layout.header.line_number);
     let rows = first_rows.into_iter().map(Ok).chain(rows).map(check_cells);
     let get_row_mark = |row_number: u64| {
-        (scan.hidden_rows.contains(&(row_number as u32 - 1)))
-            .then(|| HIDDEN_ROW_MARK.into())
-            .or(cell_marks.borrow_mut().remove(&row_number))
-            .or_else(|| get_comment_mark(row_number))
+        let is_hidden = scan.hidden_rows.contains(&(row_number as u32 - 1));
+        RowMark::select_strongest([
+            is_hidden.then(|| RowMark::new_doubtful("the sheet only hides it, as a filter does")),
+            cell_marks.borrow_mut().remove(&row_number),
+            get_comment_mark(row_number).map(RowMark::new_certain),
+        ])
     };
     let totals = &scan.total_rows;
     read_table(&layout, None, rows, get_row_mark, totals, collector)?;

@@ -25,24 +25,50 @@ use positions::{CoordinateSet, is_position};
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 const UNCLEAR_MARK: &str = ", which is no known permission";
 
-/// Describes the first of `cells` that makes their row private, and a clear mark before an unclear one.
-pub fn find_row_mark<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str)>) -> Option<String> {
-    let mut unclear_mark = None;
-    for (name, text) in cells.into_iter().filter(|(_, text)| !text.is_empty()) {
-        let role = get_column_role(name);
-        let describe_cell = || format!("column {name:?} is {}", format_excerpt(text));
-        if role.has_clear_mark(text) {
-            return Some(describe_cell());
-        } else if unclear_mark.is_none() && role.has_unclear_mark(text) {
-            unclear_mark = Some(describe_cell() + UNCLEAR_MARK);
-        }
-    }
-    unclear_mark
+/// Why a row is private.
+#[derive(Clone)]
+pub struct RowMark {
+    pub description: String,
+    /// Whether it says so of this row, in clear words. Any other omits the row, but withdraws no record unasked.
+    pub is_certain: bool,
 }
 
-/// Whether the description `mark` is that of a flag without a clear answer.
-pub fn is_unclear_mark(mark: &str) -> bool {
-    mark.contains(UNCLEAR_MARK)
+impl RowMark {
+    pub fn new_certain(description: impl Into<String>) -> Self {
+        Self {
+            is_certain: true,
+            ..Self::new_doubtful(description)
+        }
+    }
+
+    pub fn new_doubtful(description: impl Into<String>) -> Self {
+        Self {
+            description: description.into(),
+            is_certain: false,
+        }
+    }
+
+    /// The first of `marks` that is certain, or else the first.
+    pub fn select_strongest(marks: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        let marks = marks.into_iter().flatten();
+        marks.min_by_key(|mark| !mark.is_certain)
+    }
+
+    /// `text` is the value of the column `name`.
+    fn from_cell((name, text): (&str, &str)) -> Option<Self> {
+        let role = (!text.is_empty()).then(|| get_column_role(name))?;
+        let describe_cell = || format!("column {name:?} is {}", format_excerpt(text));
+        match role.has_clear_mark(text) {
+            true => Some(Self::new_certain(describe_cell())),
+            false => (role.has_unclear_mark(text))
+                .then(|| Self::new_doubtful(describe_cell() + UNCLEAR_MARK)),
+        }
+    }
+}
+
+/// The strongest mark among `cells`.
+pub fn find_row_mark<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str)>) -> Option<RowMark> {
+    RowMark::select_strongest(cells.into_iter().map(RowMark::from_cell))
 }
 
 /// Whether `text`, such as a title, a footer or a comment, makes what it annotates private.
@@ -66,7 +92,7 @@ fn has_coordinates(name: &str) -> bool {
 #[derive(Default)]
 pub struct RowFindings {
     /// Why the whole row is private.
-    pub mark: Option<String>,
+    pub mark: Option<RowMark>,
     /// The same, unless the table describes the weather.
     visibility_mark: Option<String>,
     /// The columns with a private value, and whether each is private as a whole.
@@ -158,17 +184,15 @@ impl<'a> PrivacyFilter<'a> {
     fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let is_hidden = self.is_hidden(name);
         let role = get_column_role(name);
-        if findings.mark.as_deref().is_none_or(is_unclear_mark) {
-            let mark = match value {
-                Value::Text(text) => find_row_mark([(name, text)]),
-                // The member can be a detail, as the date of a consent is.
-                Value::Nested(json) => (role.has_marked_member(json, 0))
-                    .then(|| format!("column {name:?} is {}{UNCLEAR_MARK}", format_excerpt(json))),
-            };
-            if let Some(mark) = mark.filter(|it| findings.mark.is_none() || !is_unclear_mark(it)) {
-                findings.mark = Some(mark);
-            }
-        }
+        let mark = match value {
+            Value::Text(text) => RowMark::from_cell((name, text)),
+            // The member can be a detail, as the date of a consent is.
+            Value::Nested(json) => role.has_marked_member(json, 0).then(|| {
+                let text = format_excerpt(json);
+                RowMark::new_doubtful(format!("column {name:?} is {text}{UNCLEAR_MARK}"))
+            }),
+        };
+        findings.mark = RowMark::select_strongest([findings.mark.take(), mark]);
         self.has_weather_column |= role == ColumnRole::Weather;
         if let (ColumnRole::Visibility, Value::Text(text)) = (role, value)
             && let Ok(code @ 1..10) = text.trim().trim_end_matches(".0").parse::<u8>()
@@ -228,7 +252,7 @@ impl<'a> PrivacyFilter<'a> {
     /// Call this after the last cell of a row.
     pub fn resolve_marks(&self, findings: &mut RowFindings) {
         if findings.mark.is_none() && !self.has_weather_column {
-            findings.mark = findings.visibility_mark.take();
+            findings.mark = findings.visibility_mark.take().map(RowMark::new_doubtful);
         }
     }
 
@@ -238,7 +262,7 @@ impl<'a> PrivacyFilter<'a> {
         findings: &RowFindings,
         describe_row: impl Fn() -> String,
     ) -> bool {
-        if let Some(mark) = &findings.mark {
+        if let Some(mark) = findings.mark.as_ref().map(|mark| &mark.description) {
             (self.private_rows).add_row(|| format!("{} is marked private: {mark}", describe_row()));
             if self.options.private_rows == Some(Inclusion::Drop) {
                 return false;
@@ -268,7 +292,7 @@ impl<'a> PrivacyFilter<'a> {
             Some(Inclusion::Drop) => {
                 notes.push(format!("Dropped: {private_rows}."));
                 let mut examples = self.private_rows.descriptions.iter();
-                let example = examples.find(|it| is_unclear_mark(it));
+                let example = examples.find(|it| it.contains(UNCLEAR_MARK));
                 notes.extend(
                     example.map(|it| format!("Check: {it}. If that column is no flag, rename it.")),
                 );

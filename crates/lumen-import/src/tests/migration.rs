@@ -137,8 +137,7 @@ fn first_replacement_asks_before_it_withdraws_a_private_row() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "withdrawn_records: [Record")]
-fn known_issue_import_of_another_source_ends_the_question_about_new_marks() {
+fn import_of_another_source_does_not_end_the_question_about_new_marks() {
     let mut peer = MemoryPeer::new().unwrap();
     let command = "a.csv --source ann --private-rows drop --drop-columns access/public";
     let table = "species,access/public\nKite,yes\nOrchid,yes\n";

@@ -16,6 +16,7 @@ mod privacy;
 mod private_annotations;
 mod tables;
 mod timestamps;
+mod withdrawal_model;
 mod withheld_rows;
 mod workbook_builder;
 mod workbook_cells;

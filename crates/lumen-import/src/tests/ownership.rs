@@ -225,15 +225,18 @@ fn edited_row_without_a_key_or_a_clear_mark_is_withdrawn_only_after_a_question()
         let mut peer = MemoryPeer::new()?;
         peer.assert_counts("a.xlsx --private-rows drop", create_file(table), [2, 0]);
         peer.assert_counts("a.xlsx", &file, [0, 0]);
-        peer.assert_question("a.xlsx --replace", &file, "may be their edited versions");
+        peer.assert_question(
+            "a.xlsx --replace",
+            &file,
+            "may be their rows, also after an edit",
+        );
         peer.assert_counts("a.xlsx --replace --forget published-rows", &file, [0, 1]);
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "withdrawn_records: [Record")]
-fn known_issue_row_with_a_new_key_and_an_unclear_flag_is_withdrawn() {
+fn row_with_a_new_key_and_an_unclear_flag_is_withdrawn_only_after_a_question() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "occurrenceID,species,permission\nk0,Heron,yes\nk1,Stork,yes";
     peer.assert_counts("a.csv --private-rows drop", table, [2, 0]);
@@ -242,8 +245,7 @@ fn known_issue_row_with_a_new_key_and_an_unclear_flag_is_withdrawn() {
 }
 
 #[test]
-#[should_panic(expected = "withdrawn_records: [Record")]
-fn known_issue_new_row_becomes_the_successor_of_an_edited_hidden_one() {
+fn new_row_succeeds_an_edited_hidden_one_only_after_a_question() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "species,date,site,count\nEagle,2024-05-01,Pond,1\nHeron,2024-06-02,Wood,5";
     let create_file = |table: &str| create_single_sheet(&create_sheet(table));
@@ -254,14 +256,70 @@ fn known_issue_new_row_becomes_the_successor_of_an_edited_hidden_one() {
 }
 
 #[test]
-#[should_panic(expected = "withdrawn_records: [Record")]
-fn known_issue_rows_of_a_hidden_sheet_are_withdrawn() {
+fn rows_of_a_hidden_sheet_are_withdrawn_only_after_a_question() {
     let mut peer = MemoryPeer::new().unwrap();
     let file = create_two_sheets(&create_sheet(BIRD_TABLE), "species,lat,lon\nWren,52,5");
     peer.assert_counts("a.xlsx --dataset d --table May", &file, [3, 0]);
     peer.assert_counts("a.xlsx --dataset d --table June --append", &file, [1, 0]);
     let file = replace_xml(&file, r#"name="June""#, r#"name="June" state="hidden""#);
-    peer.assert_question("a.xlsx --dataset d --forget table --replace", file, "June");
+    let command = "a.xlsx --dataset d --replace --private-rows drop";
+    peer.assert_question(&format!("{command} --forget table"), &file, "June");
+    let command = format!("{command} --table May --table June");
+    peer.assert_question(&command, &file, "its sheet is hidden");
+}
+
+#[test]
+fn row_that_a_reused_option_rejects_is_withdrawn_only_after_a_question() -> Result<()> {
+    let table = "species,date,lat,lon\nHeron,2024-05-01,50.1,4.1\nOwl,2024-05-02,50.3,4.3\n";
+    for (text, typo, cause) in [
+        ("50.3", "503", "line 3: its coordinates are invalid"),
+        ("2024-05-02", "", "line 3: it has no date"),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let command =
+            "a.csv --timestamp-column date --undated-rows skip --invalid-coordinates skip";
+        peer.assert_counts(command, table, [2, 0]);
+        let table = table.replace(text, typo);
+        peer.assert_question("a.csv --replace", &table, cause);
+        peer.assert_counts("a.csv --replace --forget published-rows", &table, [0, 1]);
+        peer.assert_counts("a.csv --replace", table.replace("Heron", "Egret"), [1, 1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn equal_key_or_equal_cells_prove_no_withdrawal_beside_a_new_doubt() -> Result<()> {
+    for (table, edited_table) in [
+        (
+            "occurrenceID,species,permission\n1,Heron,yes\n2,Stork,yes",
+            "occurrenceID,species,permission\n1,Heron,yes\n2,Swan,yes\n3,Stork,verbal",
+        ),
+        (
+            "species,permission\nHeron,yes\nStork,yes\nStork,yes",
+            "species,permission\nHeron,yes\nStork,verbal\nStork,no",
+        ),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let row_count = table.lines().count() - 1;
+        peer.assert_counts("a.csv --private-rows drop", table, [row_count, 0]);
+        peer.assert_question("a.csv --replace", edited_table, "is no known permission");
+    }
+    Ok(())
+}
+
+#[test]
+fn doubt_is_answered_only_for_as_many_rows_and_only_while_the_file_has_them() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let create_table = |rows: &str| format!("species,count,permission\nCoot,1,yes\n{rows}");
+    let table = create_table("Owl,1,verbal\nOwl,2,yes");
+    peer.assert_counts("a.csv --private-rows drop", &table, [2, 0]);
+    let cause = "is no known permission";
+    let doubled_table = create_table("Owl,1,verbal\nOwl,1,verbal");
+    peer.assert_question("a.csv --replace", doubled_table, cause);
+    let command = "a.csv --append --forget withheld-rows,missing-rows";
+    peer.assert_counts(command, create_table("Owl,3,yes"), [1, 0]);
+    peer.assert_question("a.csv --replace", table, cause);
+    Ok(())
 }
 
 #[test]

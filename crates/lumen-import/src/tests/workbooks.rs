@@ -35,7 +35,7 @@ fn hidden_columns_and_rows_are_private() {
     let sheet = sheet.replace(r#"r="3""#, r#"r="3" hidden="1""#);
     let sheet = format!(r#"<cols><col min="2" max="2" hidden="1"/></cols>{sheet}"#);
     let cases = r#"| --private-rows drop | error row 2: column "latitude" has a value, and is hidden
-        | --private-columns drop | error row 3 is marked private: it is hidden
+        | --private-columns drop | error row 3 is marked private: the sheet only hides it
         | --private-columns drop --private-rows drop | payloads {"species":"Heron"}"#;
     assert_file(create_single_sheet(&sheet), cases);
 }
