@@ -277,7 +277,6 @@ fn no_combination_of_edits_withdraws_a_doubtful_row_unasked_or_repeats_an_answer
         coverage.clean_count,
         coverage.recurring_count,
     ];
-    println!("{coverage:?}");
     assert!(counts.iter().all(|&count| count > 20), "{coverage:?}");
     Ok(())
 }
