@@ -203,7 +203,7 @@ impl Peer {
         writes::start_tasks(&writes);
         executor.spawn_detached(reads::record_epoch_starts(reads.clone()));
         executor.spawn_detached(writes::run_refetch_loop(reads.clone(), ingest.clone()));
-        executor.spawn_detached(store_maintenance::run_maintenance_loop(services.clone()));
+        executor.spawn_detached(store_maintenance::run_maintenance_loop(slice.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(slice.clone()));
         executor.spawn_detached(server::serve_streams(Arc::new(Server {
             services: services.clone(),

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_net::{TICK, get_next_tick, sleep_aligned};
 use lumen_store::{LogCursor, ScrubReport, StateFiles, Store, StoreError};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::services::Services;
 use crate::slice::SliceManager;
@@ -27,19 +28,20 @@ const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SCRUB_FILE: &str = "scrub";
 const FORMAT_VERSION: u16 = 1;
 
-pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
-    let mut is_failing = false;
+pub(crate) async fn run_maintenance_loop(slice: Arc<SliceManager>) {
+    let (services, mut is_failing) = (&slice.services, false);
     loop {
-        sleep(MAINTENANCE_INTERVAL).await;
-        let result = services
-            .run_store_job(|store| store.run_maintenance())
-            .await;
-        if let (Err(error), false) = (&result, is_failing) {
-            tracing::warn!(%error, "store maintenance failed");
+        sleep_until(get_next_tick(Instant::now() + TICK, MAINTENANCE_INTERVAL)).await;
+        if !services.store.try_skip_maintenance() {
+            let result = services.run_store_job(Store::run_maintenance).await;
+            if let (Err(error), false) = (&result, is_failing) {
+                tracing::warn!(%error, "store maintenance failed");
+            }
+            is_failing = result.is_err();
         }
-        is_failing = result.is_err();
+        slice.apply_store_damage();
         (services.membership).set_allowance(get_allowance_bytes(&services.store));
-        resolve_withdrawn_losses(&services).await;
+        resolve_withdrawn_losses(services).await;
     }
 }
 
@@ -47,7 +49,8 @@ pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
 async fn resolve_withdrawn_losses(services: &Services) {
     let voting = &services.voting;
     let lost_ids = voting.read_state(|state| BTreeSet::from_iter(state.ledger().iter_lost_ids()));
-    if (services.store.list_candidates(lost_ids.iter().copied())).is_empty() {
+    if lost_ids.is_empty() || (services.store.list_candidates(lost_ids.iter().copied())).is_empty()
+    {
         return;
     }
     let find_subjects = move |store: &Store| store.find_withdrawn_subjects(&lost_ids);
@@ -63,7 +66,7 @@ async fn resolve_withdrawn_losses(services: &Services) {
 pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
     let store = &slice.services.store;
     let (mut unverified_cursor, mut damaged_count) = (store.get_end_cursor(), 0);
-    sleep(SCRUB_START_DELAY).await;
+    sleep_aligned(SCRUB_START_DELAY).await;
     let read_number = |files: StateFiles| files.read_value(SCRUB_FILE, FORMAT_VERSION);
     let stored = slice
         .services
@@ -148,7 +151,7 @@ impl BackgroundScrub<'_> {
                 .is_on_battery()
                 .await
             {
-                sleep(POWER_CHECK_INTERVAL).await;
+                sleep_aligned(POWER_CHECK_INTERVAL).await;
                 self.next_step_at = Instant::now();
             }
             self.next_power_check_at = Instant::now() + POWER_CHECK_INTERVAL;
@@ -157,6 +160,7 @@ impl BackgroundScrub<'_> {
             .inspect_err(|error| tracing::warn!(%error, "scrub failed"))
             .unwrap_or_default();
         self.next_step_at += match report.checked_bytes {
+            0 if pass_bytes == 0 => pass_duration,
             0 => MAINTENANCE_INTERVAL,
             bytes => pass_duration.mul_f64(bytes as f64 / pass_bytes.max(bytes) as f64),
         };

@@ -28,6 +28,15 @@ pub(crate) enum RunState {
     Killed,
 }
 
+/// What a process has done since its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProcessActivity {
+    /// The distinct instants at which a task ran.
+    pub wake_up_count: u64,
+    /// The jobs for a disk thread.
+    pub disk_job_count: u64,
+}
+
 /// Runs tasks on its machine's runtime. A job is atomic; a compute job takes no virtual time.
 #[derive(Clone)]
 pub(crate) struct SimulatedExecutor {
@@ -43,6 +52,8 @@ struct ExecutorState {
     /// The tasks woken during a suspend, by their key in `tasks`.
     deferred_wakers: BTreeMap<usize, Waker>,
     poll_hook: Option<Box<dyn FnMut() + Send>>,
+    activity: ProcessActivity,
+    polled_at: Option<Instant>,
     disk_latency: Duration,
     is_on_battery: bool,
     rng: Xoshiro256PlusPlus,
@@ -62,6 +73,8 @@ impl SimulatedExecutor {
             tasks: Slab::new(),
             deferred_wakers: BTreeMap::new(),
             poll_hook: None,
+            activity: ProcessActivity::default(),
+            polled_at: None,
             disk_latency: DEFAULT_DISK_LATENCY,
             is_on_battery: false,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -100,6 +113,10 @@ impl SimulatedExecutor {
         self.state.lock().poll_hook = Some(Box::new(hook));
     }
 
+    pub fn get_activity(&self) -> ProcessActivity {
+        self.state.lock().activity
+    }
+
     pub fn set_on_battery(&self, is_on_battery: bool) {
         self.state.lock().is_on_battery = is_on_battery;
     }
@@ -132,6 +149,9 @@ impl Executor for SimulatedExecutor {
                     let poll = executor.span.in_scope(|| future.as_mut().poll(context));
                     set_tick_origin(None);
                     let mut state = executor.state.lock();
+                    let now = Instant::now();
+                    state.activity.wake_up_count +=
+                        u64::from(state.polled_at.replace(now) != Some(now));
                     if let Some(hook) = &mut state.poll_hook {
                         hook();
                     }
@@ -147,6 +167,7 @@ impl Executor for SimulatedExecutor {
     fn spawn_disk_job(&self, job: Job) {
         let delay = {
             let state = &mut *self.state.lock();
+            state.activity.disk_job_count += 1;
             state.disk_latency.mul_f64(state.rng.random_range(0.0..2.0))
         };
         self.spawn_boxed(Box::pin(async move {

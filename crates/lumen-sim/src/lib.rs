@@ -33,6 +33,7 @@ mod simulation;
 
 pub use clock::{START_TIME, SimulatedClock};
 pub use disk::{CrashKind, SimulatedDisk};
+pub use executor::ProcessActivity;
 pub use listing::{UNFILTERED_QUERY, list_all_pages};
 pub use mock_peer::MockPeer;
 pub use network::{

@@ -13,7 +13,7 @@ use rand::{Rng, RngExt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::executor::{RunState, SimulatedExecutor};
+use crate::executor::{ProcessActivity, RunState, SimulatedExecutor};
 use crate::network::{Endpoint, SimulatedTransport};
 use crate::{MachineIndex, SimulatedClock, SimulatedNetwork};
 
@@ -118,6 +118,11 @@ impl Process {
     /// Whether the process is neither suspended nor killed.
     pub fn is_running(&self) -> bool {
         self.executor.get_run_state() == RunState::Running
+    }
+
+    /// The wake-ups and disk jobs so far.
+    pub fn get_activity(&self) -> ProcessActivity {
+        self.executor.get_activity()
     }
 
     /// Whether the process was killed.

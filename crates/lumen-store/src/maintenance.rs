@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, FileState};
 use crate::quota::measure_other_files;
 use crate::snapshot::write_snapshot;
 use crate::{Store, StoreError};
@@ -21,6 +21,8 @@ const MIN_BULK_TAIL_ID_COUNT: u64 = 80_000;
 const REPLAY_BYTES_PER_ID: u64 = 1024;
 /// The other files of the directory are measured once in this many maintenance calls.
 const MEASUREMENT_INTERVAL_CALLS: u64 = 32;
+/// So is the free space of a disk that has room for this multiple of the directory and a log file.
+const AMPLE_CAPACITY_FACTOR: u64 = 8;
 
 /// The index is searched for withdrawn records in the first maintenance call, and then once in this many.
 const LEFTOVER_SEARCH_INTERVAL_CALLS: u64 = 128;
@@ -107,11 +109,52 @@ impl Store {
         let erasure_result = self.erase_obsolete_records();
         self.update_disk_capacity();
         self.update_admission_quota();
-        if self.check_snapshot_due(&mut state) {
+        let progress = CatalogCounters::from_catalog(&self.catalog.read());
+        let is_snapshot_due = self.is_snapshot_due(&state, progress);
+        state.previous_call_progress = progress;
+        if is_snapshot_due {
             self.retry_with_maintenance_reserve(|| self.replace_snapshot(&mut state))?;
         }
         retry_result?;
         (compaction_result.and(flag_result)).and(removal_result.and(erasure_result))
+    }
+
+    /// Replaces a call of [`Self::run_maintenance`] that would do no I/O, and returns whether it has.
+    /// It waits for no disk, so an idle store needs no disk thread.
+    pub fn try_skip_maintenance(&self) -> bool {
+        let (Some(mut state), Some(writer)) = (self.maintenance.try_lock(), self.writer.try_lock())
+        else {
+            return false;
+        };
+        let catalog = self.catalog.read();
+        let (call_count, progress) = (
+            state.call_count + 1,
+            CatalogCounters::from_catalog(&catalog),
+        );
+        let has_file_work = |(_, file): (_, &FileState)| {
+            file.read_failure.is_some()
+                || file.unreadable_gaps.is_some()
+                || !file.obsolete_records.is_empty()
+        };
+        let required_bytes = self.get_directory_bytes(&catalog) + self.options.log_file_bytes;
+        let is_due = call_count.is_multiple_of(MEASUREMENT_INTERVAL_CALLS)
+            || call_count % LEFTOVER_SEARCH_INTERVAL_CALLS == 1
+            || catalog.write_error.is_some()
+            || catalog.files.iter().any(has_file_work)
+            || catalog.admission_quota_bytes != self.options.quota_bytes
+            || writer.is_damage_flag_outdated(&catalog)
+            || self.has_unfinished_erasure.load(Ordering::Relaxed)
+            || self.get_capacity_bytes()
+                < (self.options.quota_bytes).min(AMPLE_CAPACITY_FACTOR * required_bytes)
+            || state.obsolete_file_number.is_some()
+            || self.is_snapshot_due(&state, progress);
+        drop((catalog, writer));
+        if is_due || self.select_compaction_file(false).is_some() {
+            return false;
+        }
+        (state.call_count, state.has_bulk_snapshot) = (call_count, false);
+        state.previous_call_progress = progress;
+        true
     }
 
     /// Blocks. Compacts while the budget of exempt entries is used and a file has garbage. Without garbage
@@ -157,12 +200,10 @@ impl Store {
         }
     }
 
-    fn check_snapshot_due(&self, state: &mut MaintenanceState) -> bool {
-        let progress = CatalogCounters::from_catalog(&self.catalog.read());
-        let previous_call_progress = std::mem::replace(&mut state.previous_call_progress, progress);
+    fn is_snapshot_due(&self, state: &MaintenanceState, progress: CatalogCounters) -> bool {
         let id_count = progress.stored_id_count;
-        let is_idle =
-            progress.get_replay_cost(previous_call_progress) <= id_count / IDLE_CHANGE_DIVISOR;
+        let is_idle = progress.get_replay_cost(state.previous_call_progress)
+            <= id_count / IDLE_CHANGE_DIVISOR;
         let divisor = if is_idle {
             IDLE_TAIL_DIVISOR
         } else {

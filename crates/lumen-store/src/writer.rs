@@ -158,12 +158,14 @@ impl LogWriter {
 
     /// Calls [`Self::sync_log_end`] if damage has been found or acknowledged since.
     pub fn sync_damage_flag(&mut self, catalog: &RwLock<Catalog>) -> Result<(), StoreError> {
-        if catalog.read().damage.is_unacknowledged()
-            == self.log_end.synced_value.has_unacknowledged_damage
-        {
+        if !self.is_damage_flag_outdated(&catalog.read()) {
             return Ok(());
         }
         self.sync_log_end(catalog)
+    }
+
+    pub fn is_damage_flag_outdated(&self, catalog: &Catalog) -> bool {
+        catalog.damage.is_unacknowledged() != self.log_end.synced_value.has_unacknowledged_damage
     }
 
     fn finish_truncation(&mut self) -> io::Result<()> {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
+use lumen_core::ranges::{
+    iter_complete_ranges, merge_ranges, split_at_boundaries, subtract_ranges,
+};
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 use lumen_quorum::{
     Candidate, Configuration, Fitness, HistoryMap, Ledger, MAX_VOTER_COUNT, Voter, VoterHistory,
@@ -82,6 +84,19 @@ pub(super) struct ReconfigurationPlan {
     pub changes: Vec<VoterChange>,
     /// When the plan changes even if nothing else does.
     pub replan_at: Option<Instant>,
+    /// Whether the voters need no change, whatever the other neighbors do.
+    pub is_settled: bool,
+}
+
+/// The ranges of a ledger that a plan can omit.
+#[derive(Default)]
+struct RangeClasses {
+    /// Those that certainly need no change: they have all their voters, and each is ready.
+    settled_ranges: Vec<AddressRange>,
+    /// Those of `settled_ranges` in which this peer is among the first proposers.
+    own_settled_histories: HistoryMap,
+    /// The other ranges throughout which at least [`MIN_STANDBY_RANK`] voters propose before this peer.
+    standby_ranges: Vec<AddressRange>,
 }
 
 /// What a stopping peer waits for.
@@ -156,10 +171,13 @@ impl Planner {
     ) -> ReconfigurationPlan {
         let now = Instant::now();
         let mut replan_times = self.update_timers(view, ledger);
-        let mut ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
+        let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
         let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
-        let (settled_ranges, standby_ranges) = self.list_standby_ranges(view, ledger);
-        ranges = subtract_ranges(ranges, settled_ranges);
+        let classes = self.classify_ranges(view, ledger);
+        let standby_ranges = classes.standby_ranges;
+        let own_settled = (classes.own_settled_histories).clip_to_ranges(&complete_ranges);
+        let mut ranges = subtract_ranges(complete_ranges, classes.settled_ranges);
+        let is_settled = ranges.is_empty();
         if now < self.next_full_plan_at {
             replan_times.extend(standby_ranges.first().map(|_| self.next_full_plan_at));
             let standby_needs = standby_ranges
@@ -173,11 +191,18 @@ impl Planner {
             self.next_full_plan_at = now + FULL_PLAN_INTERVAL + 4 * margin;
         }
         let mut changes = self.list_changes(view, ledger, &ranges);
+        if !own_settled.is_empty() && changes.iter().any(|it| it.delay.is_some()) {
+            // Settled ranges can share the attempt of an adjacent one.
+            ranges = merge_ranges(ranges.into_iter().chain(own_settled.list_ranges()));
+            changes = self.list_changes(view, ledger, &ranges);
+        }
         let absent_ids = &view.neighborhood.suspected_ids | &self.unreachable_ids;
         changes.retain(|it| !view.excludes_quorum(&it.history, &absent_ids));
         let watched_changes = changes.iter().filter(|it| it.rank < MIN_STANDBY_RANK);
-        self.watched_histories =
-            (watched_changes.map(|it| (it.range, it.history.clone()))).collect();
+        self.watched_histories = own_settled;
+        for change in watched_changes {
+            (self.watched_histories).insert(change.range, change.history.clone());
+        }
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
             let need = self.continue_need(change);
@@ -216,17 +241,12 @@ impl Planner {
         ReconfigurationPlan {
             changes,
             replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
+            is_settled,
         }
     }
 
-    /// The ranges throughout which at least [`MIN_STANDBY_RANK`] voters propose before this peer: those
-    /// that certainly need no change, and the others.
-    fn list_standby_ranges(
-        &self,
-        view: &VoterView,
-        ledger: &Ledger,
-    ) -> (Vec<AddressRange>, Vec<AddressRange>) {
-        let (mut settled_ranges, mut other_ranges) = (Vec::new(), Vec::new());
+    fn classify_ranges(&self, view: &VoterView, ledger: &Ledger) -> RangeClasses {
+        let mut classes = RangeClasses::default();
         for (range, history) in ledger.histories().iter() {
             let Some(current) = find_current_configuration(history) else {
                 continue;
@@ -240,23 +260,28 @@ impl Planner {
             let earlier_voters = voters
                 .iter()
                 .take_while(|it| it.peer_id() != ledger.peer_id());
-            if earlier_voters.filter(is_ready).count() < MIN_STANDBY_RANK
-                || ledger.has_lost_vote(range, history)
-            {
+            let is_standby = earlier_voters.filter(is_ready).count() >= MIN_STANDBY_RANK;
+            if ledger.has_lost_vote(range, history) {
                 continue;
             }
             let is_settled = voters.iter().filter(is_ready).count() == MAX_VOTER_COUNT
                 && history
                     .iter_configurations()
                     .eq(history.iter_installed().take(1))
-                && (current.voters().iter())
-                    .all(|it| view.records[&it.peer_id].incarnation == it.incarnation);
-            match is_settled {
-                true => settled_ranges.push(range),
-                false => other_ranges.push(range),
+                && (current.voters().iter()).all(|it| {
+                    let record = &view.records[&it.peer_id];
+                    record.incarnation == it.incarnation && record.machine_id == it.machine_id
+                });
+            if is_settled {
+                classes.settled_ranges.push(range);
+                if !is_standby {
+                    (classes.own_settled_histories).insert(range, history.clone());
+                }
+            } else if is_standby {
+                classes.standby_ranges.push(range);
             }
         }
-        (settled_ranges, other_ranges)
+        classes
     }
 
     /// The need of `change`, with the times of the previous plan as far as they still apply.

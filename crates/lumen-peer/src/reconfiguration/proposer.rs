@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_net::align_deadline;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -13,6 +14,7 @@ use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
 use crate::services::Services;
 use crate::slice::{ROOM_SHORTAGE_DURATION, SliceManager};
+use crate::voting::VoterWatcher;
 
 /// The delay after a failed change doubles between these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -47,8 +49,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
     let Reconfiguration {
         services, slice, ..
     } = &*reconfiguration;
-    let mut ledger_changes = services.voting.watch_changes();
-    let mut neighborhood_changes = services.membership.watch_neighborhood();
+    let mut watcher = VoterWatcher::new(&services.voting);
     let mut slice_changes = slice.watch_slice();
     let mut failure_count = 0;
     loop {
@@ -58,8 +59,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
             (state.ledger().histories().iter()).any(|(_, history)| history.is_founding())
         });
         sleep(PLANNING_INTERVAL / if is_founding { 16 } else { 1 } + margin).await;
-        ledger_changes.mark_unchanged();
-        neighborhood_changes.mark_unchanged();
+        watcher.mark_unchanged();
         slice_changes.mark_unchanged();
         let plan = services.voting.get_view().map(|view| {
             let lacks_room = slice.has_room_shortage(ROOM_SHORTAGE_DURATION);
@@ -72,11 +72,11 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         let plan = plan.unwrap_or_default();
         reconfiguration.plan_finished.notify_one();
         if plan.changes.is_empty() {
-            let replan_at = plan.replan_at.unwrap_or(Instant::now() + MAX_IDLE_DURATION);
+            let replan_at = (plan.replan_at)
+                .unwrap_or_else(|| align_deadline(Instant::now() + MAX_IDLE_DURATION));
             tokio::select! {
                 biased;
-                _ = ledger_changes.changed() => {}
-                _ = neighborhood_changes.changed() => {}
+                () = watcher.wait_for_change(!plan.is_settled) => {}
                 _ = slice_changes.changed() => {}
                 () = reconfiguration.reachability_changed.notified() => {}
                 () = sleep_until(replan_at) => {}

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, RING_LENGTH};
+use lumen_net::{align_deadline, sleep_aligned};
 use lumen_store::{StateFiles, StoreError};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::SliceManager;
 use super::migration::read_earlier_version;
@@ -89,9 +90,13 @@ pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
     let mut is_failing = false;
     loop {
         // The first write waits too, so that it does not compete with the catch-up after a start.
-        sleep(UPDATE_INTERVAL).await;
+        sleep_aligned(UPDATE_INTERVAL).await;
         let request = slice.persistence_request.notified();
-        let _ = timeout(MAX_PERSISTENCE_INTERVAL, request).await;
+        let _ = timeout_at(
+            align_deadline(Instant::now() + MAX_PERSISTENCE_INTERVAL),
+            request,
+        )
+        .await;
         let result = slice.persist_state().await;
         if let Err(error) = &result {
             if !is_failing {

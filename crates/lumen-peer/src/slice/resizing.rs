@@ -8,7 +8,8 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use lumen_core::ranges::{iter_complete_ranges, merge_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, MAX_RECORD_BYTES, Problem, RING_LENGTH};
-use tokio::time::{Instant, sleep};
+use lumen_net::{sleep_aligned, sleep_until_tick};
+use tokio::time::{Instant, sleep_until};
 
 use super::SliceManager;
 use super::manager::SliceState;
@@ -21,7 +22,7 @@ use crate::placement::{
 /// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
 /// A slice that is unsettled or catching up reacts 4 times as fast, and one under overload 4 times as slowly.
 pub(super) const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
-const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
+const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(16);
 /// How long after `max_slice_length` falls no range is withdrawn. Peers whose values fall at the
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
@@ -46,7 +47,7 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     loop {
         update_max_slice_length(&slice);
         let neighborhood = slice.services.membership.get_neighborhood();
-        let mut interval = SETTLED_RESIZE_INTERVAL;
+        let (mut interval, mut next_resize_at) = (SETTLED_RESIZE_INTERVAL, Instant::now());
         if neighborhood.is_known {
             if resized_at.is_none() {
                 slice.lock_state().max_length_reduced_at = Instant::now();
@@ -66,7 +67,7 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
                 UPDATE_INTERVAL / 4
             };
             let overload_delay = slice.services.network.get_overload_delay();
-            sleep(overload_delay.map_or(delay, |_| 4 * UPDATE_INTERVAL)).await;
+            next_resize_at += overload_delay.map_or(delay, |_| 4 * UPDATE_INTERVAL);
         } else {
             resized_at = None;
         }
@@ -74,8 +75,11 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
             biased;
             _ = neighborhood_changes.changed() => {}
             _ = history_changes.changed() => {}
-            () = sleep(interval) => {}
+            () = sleep_until_tick(interval) => {}
         }
+        sleep_until(next_resize_at).await;
+        neighborhood_changes.mark_unchanged();
+        history_changes.mark_unchanged();
     }
 }
 
@@ -98,7 +102,7 @@ pub(super) async fn run_density_loop(slice: Arc<SliceManager>) {
             raise_density(&mut slice.lock_state(), density);
             resize_now(&slice);
         }
-        sleep(SETTLED_RESIZE_INTERVAL).await;
+        sleep_aligned(SETTLED_RESIZE_INTERVAL).await;
     }
 }
 

@@ -8,11 +8,11 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
-use lumen_net::NetError;
+use lumen_net::{NetError, sleep_until_tick};
 use lumen_quorum::{HistoryMap, Ledger, Rule, Tally};
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Voting;
 use crate::membership::{Freshness, PeerRecord};
@@ -237,8 +237,9 @@ async fn run_origin_loop(voting: &Arc<Voting>) {
             Box::pin(voting.exchange_ring_histories()).await;
         }
         (known_rivals, known_missing) = (rivals, missing);
-        sleep(ORIGIN_CHECK_INTERVAL).await;
+        let next_check_at = Instant::now() + ORIGIN_CHECK_INTERVAL;
         let _ = changes.changed().await;
+        sleep_until(next_check_at).await;
     }
 }
 
@@ -254,14 +255,18 @@ async fn run_polling_loop(voting: &Arc<Voting>) {
     let mut exchange_at = draw_exchange_time();
     let (mut polled_ranges, mut poll_interval) = (Vec::new(), MIN_POLL_INTERVAL);
     let (mut poll_at, mut neighbor_processes) = (Instant::now(), Vec::new());
+    let (mut changes, mut named_ranges) = (voting.watch_changes(), voting.list_named_ranges());
     loop {
-        sleep(MIN_POLL_INTERVAL + compute_saturation_margin(&voting.network)).await;
+        sleep_until_tick(MIN_POLL_INTERVAL + compute_saturation_margin(&voting.network)).await;
         let neighborhood = voting.membership.get_neighborhood();
         if !neighborhood.is_known {
             continue;
         }
+        if changes.borrow_and_update().has_changed() {
+            named_ranges = voting.list_named_ranges();
+        }
         let target_range = voting.membership.get_own_record().target_range;
-        let surplus_ranges = subtract_ranges(voting.list_named_ranges(), [target_range]);
+        let surplus_ranges = subtract_ranges(named_ranges.clone(), [target_range]);
         if surplus_ranges.is_empty() || polled_ranges.is_empty() {
             // Usually a proposer tells this peer before the first poll.
             (poll_interval, poll_at) = (MIN_POLL_INTERVAL, Instant::now());

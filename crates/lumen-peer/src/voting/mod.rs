@@ -11,6 +11,7 @@ mod persistence;
 pub mod protocol;
 mod tasks;
 mod view;
+mod watcher;
 
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 pub use self::missing_quorum::MissingQuorum;
 pub(crate) use self::persistence::{read_ledger, remove_ledger};
 pub(crate) use self::view::VoterView;
+pub(crate) use self::watcher::VoterWatcher;
 use crate::Environment;
 use crate::membership::Membership;
 

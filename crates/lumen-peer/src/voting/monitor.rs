@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use lumen_core::ranges::{RangeSet, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, Problem};
+use lumen_net::{align_deadline, sleep_until_tick};
 use lumen_quorum::{Branch, HistoryMap, Rule, Tally};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Voting;
 use super::missing_quorum::MissingQuorum;
+use super::{VoterWatcher, Voting};
 use crate::membership::PeerRecord;
 use crate::timeouts::compute_saturation_margin;
 
@@ -19,6 +20,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval of the probes of unchanged doubtful ranges doubles between these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The own record and the saturation change without an event, and are compared this often.
+const OWN_STATE_INTERVAL: Duration = Duration::from_secs(4);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_LISTED_MACHINE_COUNT: usize = 8;
 
@@ -195,19 +198,18 @@ fn add_partial_ranges(ranges: &mut RangeSet, record: &PeerRecord, range: Address
 /// Settles the doubts with a backoff. While a range has no quorum, this is the only task of a holder that
 /// asks for one: catch-up and the proposer wait.
 pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
-    let mut changes = voting.watch_changes();
-    let mut neighborhood_changes = voting.membership.watch_neighborhood();
+    let mut watcher = VoterWatcher::new(&voting);
+    let get_own_state = || (voting.membership.get_own_record(), voting.was_saturated());
     let (mut settled_doubts, mut retry_delay) = (Doubts::default(), MIN_RETRY_DELAY);
     let mut retry_at = Instant::now();
     loop {
         sleep(UPDATE_INTERVAL + compute_saturation_margin(&voting.network)).await;
-        changes.mark_unchanged();
-        neighborhood_changes.mark_unchanged();
+        watcher.mark_unchanged();
+        let own_state = get_own_state();
         let doubts = find_doubts(&voting);
         if doubts == Doubts::default() {
             voting.publish_missing_quorums(Vec::new());
-            // The own chunk states change without a change of the neighborhood.
-            (retry_delay, retry_at) = (MIN_RETRY_DELAY, Instant::now() + 2 * MIN_RETRY_DELAY);
+            retry_delay = MIN_RETRY_DELAY;
             settled_doubts = doubts;
         } else if doubts != settled_doubts || Instant::now() >= retry_at {
             // Other holders may know the successors of the offline voters.
@@ -222,11 +224,16 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
             retry_at = Instant::now() + retry_delay;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
+        let own_change = async {
+            while get_own_state() == own_state {
+                sleep_until_tick(OWN_STATE_INTERVAL).await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = changes.changed() => {}
-            _ = neighborhood_changes.changed() => {}
-            () = sleep_until(retry_at.min(Instant::now() + 2 * MIN_RETRY_DELAY)) => {}
+            () = watcher.wait_for_change(false) => {}
+            () = own_change => {}
+            () = sleep_until(align_deadline(retry_at)), if settled_doubts != Doubts::default() => {}
         }
     }
 }

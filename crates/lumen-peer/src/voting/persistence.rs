@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::AddressRange;
-use lumen_net::Network;
+use lumen_net::{Network, align_deadline};
 use lumen_quorum::{
     Configuration, HistoryMap, Ledger, LedgerV1, Lineage, Voter, VoterHistory, VoterState,
 };
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Voting, VotingState};
 use crate::Environment;
@@ -20,7 +20,7 @@ use crate::membership::Membership;
 const STATE_FILE: &str = "voters";
 const FORMAT_VERSION: u16 = 2;
 /// How long the changes that concern no vote of this peer wait, so that they share a write.
-const DEFERRAL_DURATION: Duration = Duration::from_secs(5);
+const DEFERRAL_DURATION: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// `None` if the file is missing or damaged. A read error may be transient, so it is returned.
@@ -156,6 +156,7 @@ pub(super) async fn run_persistence_loop(voting: Arc<Voting>) {
             }
         }
         let _ = changes.changed().await;
-        let _ = timeout(DEFERRAL_DURATION, voting.persistence_request.notified()).await;
+        let deadline = align_deadline(Instant::now() + DEFERRAL_DURATION);
+        let _ = timeout_at(deadline, voting.persistence_request.notified()).await;
     }
 }

@@ -11,6 +11,7 @@ mod future_records;
 mod gossip;
 mod growth;
 mod handoff;
+mod idle_costs;
 mod isolation;
 mod known_issues;
 mod late_holders;

@@ -22,7 +22,7 @@ use crate::import::list_datasets;
 use crate::import_log::{DatasetList, ImportList, ImportSource, ImportState, ImportUpdate};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// Applies while batches of a stopped import are still in progress.
 const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -59,7 +59,7 @@ pub(super) async fn watch_imports(state: Arc<ApiState>) {
         }
         logged_problems = problems;
         update_pending_counts(&state);
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        lumen_net::sleep_until_tick(CHECK_INTERVAL).await;
     }
 }
 

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::FutureExt;
+use lumen_net::get_next_tick;
 use lumen_peer::Peer;
+use tokio::time::{Instant, timeout_at};
 
 use crate::import::{invalidate_stamp, is_stamp_valid, renew_stamp};
 
@@ -25,7 +27,8 @@ pub(super) async fn watch_own_records(peer: &Peer, data_directory: &Path) {
         if has_author_replica || has_damage(peer) {
             tokio::task::block_in_place(|| try_invalidate_stamp(data_directory));
         }
-        let signal = tokio::time::timeout(DAMAGE_CHECK_INTERVAL, peer.wait_for_author_replica());
+        let deadline = get_next_tick(Instant::now(), DAMAGE_CHECK_INTERVAL);
+        let signal = timeout_at(deadline, peer.wait_for_author_replica());
         has_author_replica = signal.await.is_ok();
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use lumen_net::{Reachability, Transport};
+use lumen_net::{Reachability, Transport, sleep_aligned};
 use lumen_peer::Peer;
 
 use crate::data_directory::Marker;
@@ -15,7 +15,7 @@ const PROBLEM_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 pub(super) async fn log_new_problems(peer: &Peer) {
     let mut previous_codes = Vec::new();
     loop {
-        tokio::time::sleep(PROBLEM_CHECK_INTERVAL).await;
+        sleep_aligned(PROBLEM_CHECK_INTERVAL).await;
         let problems = peer.get_status().problems;
         for problem in &problems {
             if !previous_codes.contains(&problem.code) {
