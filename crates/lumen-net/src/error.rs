@@ -26,8 +26,8 @@ pub enum NetError {
     /// The local network is paused.
     #[error("network traffic is paused")]
     Paused,
-    /// A local bound on the named resource is reached. The remote side may be healthy.
-    #[error("the local limit on {0} is reached")]
+    /// A bound on the named resource is reached. The remote side has not failed.
+    #[error("the limit on {0} is reached")]
     Overloaded(&'static str),
     /// The local endpoint or relay cannot start.
     #[error("{0}")]

@@ -10,7 +10,9 @@ use bytes::{BufMut, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout_at};
 
+use crate::exchange::MAX_RESPONSE_BYTES;
 use crate::header::{PROOF_BYTES, Proof};
 use crate::pooled_connection::StreamLease;
 use crate::rate_limit::Throttle;
@@ -68,6 +70,8 @@ fn check_frame_length(length: usize, max_bytes: usize) -> Result<(), NetError> {
 pub struct FrameSender {
     pub(crate) writer: Box<dyn StreamWriter>,
     pub(crate) throttle: Throttle,
+    /// When the requester of an exchange stops waiting.
+    pub(crate) deadline: Option<Instant>,
     /// The stream header or proof, which is sent with the first frame.
     preamble: Vec<u8>,
     /// Set during a write, so it stays set if the write is canceled or fails.
@@ -88,6 +92,7 @@ impl FrameSender {
         Self {
             writer,
             throttle: Throttle::default(),
+            deadline: None,
             preamble,
             has_partial_write: false,
             activity: get_activity(&lease),
@@ -113,6 +118,10 @@ impl FrameSender {
         let mut prefixed_head = std::mem::take(&mut self.preamble);
         postcard::to_extend(&frame.len(), &mut prefixed_head)?;
         prefixed_head.extend_from_slice(head);
+        if let Some(deadline) = self.deadline.take() {
+            prefixed_head.extend_from_slice(tail);
+            return self.send_response(&prefixed_head, deadline).await;
+        }
         let grant_bytes = self.throttle.get_grant_bytes();
         let stall_timeout = match self.throttle.progress {
             Some(_) => Duration::MAX,
@@ -135,6 +144,24 @@ impl FrameSender {
                 }
             }
         }
+        self.has_partial_write = false;
+        Ok(())
+    }
+
+    /// Sends the response of an exchange, unless the upload limit holds it back until `deadline`.
+    async fn send_response(&mut self, message: &[u8], deadline: Instant) -> Result<(), NetError> {
+        if message.len() > MAX_RESPONSE_BYTES {
+            self.writer.require_stream();
+            return Err(NetError::Closed);
+        }
+        // The rest of the time is for the response's own bytes.
+        let start_deadline = deadline - (deadline - Instant::now()) / 2;
+        let charging = self.throttle.charge_message(message.len(), start_deadline);
+        if !matches!(timeout_at(deadline, charging).await, Ok(Ok(()))) {
+            self.writer.report_busy();
+            return Err(NetError::Overloaded("upload bytes"));
+        }
+        (self.writer.write_all(message).await).map_err(|_| NetError::Closed)?;
         self.has_partial_write = false;
         Ok(())
     }
@@ -317,6 +344,11 @@ impl FrameReceiver {
 }
 
 impl Stream {
+    /// When the requester of an exchange stops waiting for its response. `None` for a notification or a stream.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.sender.deadline
+    }
+
     /// Receives the first message of an incoming stream. If this build cannot decode it, the opener
     /// gets `Unsupported` and the connection stays open.
     pub async fn receive_request<T: DeserializeOwned>(

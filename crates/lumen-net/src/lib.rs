@@ -54,7 +54,8 @@ pub use ticket::{PeerAddressV1, Ticket, TicketError};
 pub use traffic_meter::TrafficMeter;
 pub use transfer_progress::{TransferProgress, TransferTotals};
 pub use transport::{
-    ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
+    ByteStream, Connection, Datagram, DatagramSocket, MAX_PACKET_AGE, StreamWriter, Traffic,
+    Transport,
 };
 pub use write_backoff::{BackoffNotice, WriteBackoffs};
 

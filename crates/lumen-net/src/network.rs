@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::exchange::{Delivery, Exchanges};
 use crate::network_state::NetworkState;
@@ -53,7 +53,7 @@ impl Network {
         let load = Arc::new(Load::new(socket.get_retry_budget()));
         let state = Arc::new(NetworkState {
             local_id,
-            exchanges: Exchanges::new(socket, secret, local_id).into(),
+            exchanges: Exchanges::new(socket, secret, local_id, load.clone()).into(),
             rate_limits: RateLimits::new(&options, &transport, &load),
             transport,
             executor,
@@ -117,7 +117,8 @@ impl Network {
     }
 
     /// One message and its response within `timeout`, in datagrams if the path and the sizes allow
-    /// it, and otherwise on a stream. The handler may run more than once.
+    /// it, and otherwise on a stream. The handler may run more than once. The timeout of a request to a
+    /// busy peer gives `Overloaded`.
     ///
     /// The request is padded to a third of `expected_response_bytes`. A response that is larger than
     /// expected, or than 6.6 kB, takes one more round trip at the first contact.
@@ -174,11 +175,16 @@ impl Network {
         delivery: Delivery<'_>,
     ) -> Result<Response, NetError> {
         let frame = encode_message(request)?;
-        let exchange =
-            self.state
-                .exchange_frames(address, service, &frame, expected_response_bytes, delivery);
-        let response = tokio::time::timeout(timeout, Box::pin(exchange)).await??;
-        decode_message(&response)
+        let deadline = Instant::now() + timeout;
+        let response = (expected_response_bytes, deadline);
+        let exchange = (self.state).exchange_frames(address, service, &frame, response, delivery);
+        match timeout_at(deadline, Box::pin(exchange)).await {
+            Ok(response) => decode_message(&response?),
+            Err(_) if self.state.load.is_peer_busy(&address.peer_id) => {
+                Err(NetError::Overloaded("the requests of the remote peer"))
+            }
+            Err(_) => Err(NetError::Timeout),
+        }
     }
 
     /// Sends a message that has no response and may be lost. Without a datagram path, or beyond
@@ -237,7 +243,7 @@ impl Network {
     }
 
     /// When the latest datagram of `peer_id` arrived, if that was in the last 30 s.
-    pub fn get_arrival_time(&self, peer_id: &PeerId) -> Option<tokio::time::Instant> {
+    pub fn get_arrival_time(&self, peer_id: &PeerId) -> Option<Instant> {
         self.state.exchanges.get_arrival_time(peer_id)
     }
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{BackoffNotice, Load, NetworkOptions, Service, Traffic, TransferProgress, Transport};
 
@@ -144,6 +145,8 @@ struct RateLimiter {
     accounts: Mutex<Accounts>,
     /// Serves the streams of each service in FIFO order.
     queues: [tokio::sync::Mutex<()>; Service::ALL.len()],
+    /// The same for the messages that take several grants and are of use only as a whole.
+    message_queues: [tokio::sync::Mutex<()>; Service::ALL.len()],
     /// The end and the duration of membership's latest long wait.
     membership_wait: Mutex<Option<(Instant, Duration)>>,
 }
@@ -176,6 +179,7 @@ impl RateLimiter {
             }),
             read_counter,
             queues: Default::default(),
+            message_queues: Default::default(),
             membership_wait: Mutex::default(),
         }
     }
@@ -250,6 +254,37 @@ impl Throttle {
             .as_ref()
             .and_then(|(direction, _)| direction.limiter.as_ref())
             .map_or(usize::MAX, |limiter| limiter.grant_bytes)
+    }
+
+    /// Waits until the limit admits a message that is sent at once. Large ones are charged one after another,
+    /// because in turns all would end late. Fails if earlier ones take until `start_deadline`.
+    pub async fn charge_message(
+        &self,
+        byte_count: usize,
+        start_deadline: Instant,
+    ) -> Result<(), Elapsed> {
+        let grant_bytes = self.get_grant_bytes();
+        let _queue_guard = match &self.account {
+            Some((
+                DirectionLimiter {
+                    limiter: Some(limiter),
+                    ..
+                },
+                service,
+            )) if byte_count > grant_bytes => Some(
+                timeout_at(
+                    start_deadline,
+                    limiter.message_queues[*service as usize].lock(),
+                )
+                .await?,
+            ),
+            _ => None,
+        };
+        for offset in (0..byte_count).step_by(grant_bytes) {
+            self.charge_bytes(grant_bytes.min(byte_count - offset))
+                .await;
+        }
+        Ok(())
     }
 
     /// Waits until the limit admits `byte_count` more bytes. Charges nothing if canceled.

@@ -7,8 +7,12 @@ use async_trait::async_trait;
 use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
 
 use crate::{NetError, NetworkSecret, PeerAddress, Reachability, RetryBudget, Route};
+
+/// A packet that has waited longer on this machine is dropped unread. It is the shortest timeout of a request.
+pub const MAX_PACKET_AGE: Duration = Duration::from_secs(4);
 
 /// Transport bytes (UDP payload), handshakes included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +68,9 @@ pub trait StreamWriter: AsyncWrite + Send + Unpin {
 
     /// Makes the requester of an exchange repeat its request on a stream.
     fn require_stream(&mut self) {}
+
+    /// Tells the requester of an exchange that this peer has no capacity for the response now.
+    fn report_busy(&mut self) {}
 }
 
 impl StreamWriter for tokio::io::DuplexStream {}
@@ -124,6 +131,8 @@ pub struct Datagram {
     pub payload: Vec<u8>,
     /// The UDP payload that its delivery has caused on all hops, hole punching included.
     pub wire_bytes: u64,
+    /// When it reached this machine, before any wait in the socket or for the processor.
+    pub received_at: Instant,
 }
 
 /// Sends encrypted datagrams between holders of the network secret, without a handshake and without

@@ -3,6 +3,7 @@
 //! An exchange costs 2 datagrams and one round trip with any peer. The protocol is specified in
 //! `docs/protocol/transport.md`.
 
+mod backlog;
 mod packet;
 mod requester;
 mod responder;
@@ -22,6 +23,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use self::backlog::BacklogEstimator;
+pub(crate) use self::packet::MAX_RESPONSE_BYTES;
 use self::packet::{
     ExchangePacket, ExchangeReply, ExchangeToken, MAX_RESPONSE_FRAGMENTS, PacketBody,
     RequesterClock, StreamPacket,
@@ -32,16 +35,20 @@ use self::senders::RecentSenders;
 use self::silence::Silences;
 use self::uptime::{ACTIVITY_INTERVAL, UptimeTracker};
 use crate::network_state::NetworkState;
-use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
+use crate::{Datagram, DatagramSocket, Load, NetworkSecret, PeerAddress};
 
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
-/// A peer with a small share of a core needs minutes to read a full socket buffer.
+/// The queue of a slow link can hold minutes of packets.
 const MAX_OVERLOADED_ROUND_TRIP_TIME: Duration = Duration::from_mins(10);
+
+/// The requests that are accepted before their handlers get to run, which bounds the queue of tasks.
+const REQUEST_BATCH_SIZE: usize = 8;
 
 /// A packet for a running request or short stream.
 enum ReceivedPacket {
-    Reply(ExchangeReply),
+    /// With the backlog of the responder.
+    Reply(ExchangeReply, Duration),
     Stream(StreamPacket),
 }
 
@@ -73,6 +80,7 @@ impl Drop for PacketSubscription {
 /// The exchanges of one network, in both roles.
 pub(crate) struct Exchanges {
     socket: Arc<dyn DatagramSocket>,
+    load: Arc<Load>,
     local_id: PeerId,
     clock: RequesterClock,
     token_key: [u8; 32],
@@ -91,7 +99,12 @@ struct ExchangeKey {
 }
 
 impl Exchanges {
-    pub fn new(socket: Arc<dyn DatagramSocket>, secret: NetworkSecret, local_id: PeerId) -> Self {
+    pub fn new(
+        socket: Arc<dyn DatagramSocket>,
+        secret: NetworkSecret,
+        local_id: PeerId,
+        load: Arc<Load>,
+    ) -> Self {
         socket.set_network_secret(secret);
         let token_key = socket.generate_random_key();
         // With a random origin, a reply to an earlier process yields no plausible round-trip time.
@@ -99,6 +112,7 @@ impl Exchanges {
         Self {
             token_key,
             socket,
+            load,
             local_id,
             clock: RequesterClock::from_reading(origin_ms),
             token_count: AtomicU64::new(0),
@@ -149,17 +163,32 @@ impl Exchanges {
 
     /// Handles incoming datagrams until the transport closes.
     pub async fn receive_packets(self: &Arc<Self>, network: &Arc<NetworkState>) {
+        let (mut backlog, mut request_count) = (BacklogEstimator::new(Instant::now()), 0);
         while let Some(datagram) = self.socket.receive_datagram().await {
+            let now = Instant::now();
+            let delay = now - datagram.received_at;
+            self.load.add_receive_delay(backlog.add_sample(now, delay));
             if network.pool.lock().check_running().is_ok() {
-                self.handle_datagram(network, datagram);
+                let is_busy = backlog.should_refuse_request(delay);
+                request_count += usize::from(self.handle_datagram(network, datagram, is_busy));
+            }
+            if request_count == REQUEST_BATCH_SIZE {
+                request_count = 0;
+                tokio::task::yield_now().await;
             }
         }
     }
 
-    fn handle_datagram(self: &Arc<Self>, network: &Arc<NetworkState>, datagram: Datagram) {
+    /// Refuses a request if `is_busy`. Returns whether `datagram` has started a handler.
+    fn handle_datagram(
+        self: &Arc<Self>,
+        network: &Arc<NetworkState>,
+        datagram: Datagram,
+        is_busy: bool,
+    ) -> bool {
         let remote_id = datagram.remote_id;
         let Ok(packet) = postcard::from_bytes::<ExchangePacket>(&datagram.payload) else {
-            return;
+            return false;
         };
         self.senders.lock().record_arrival(remote_id);
         self.silences.lock().record_arrival(&remote_id);
@@ -169,21 +198,21 @@ impl Exchanges {
         };
         let origin = PacketOrigin {
             route: datagram.route,
+            received_at: datagram.received_at,
+            is_busy,
             clock: RequesterClock::from_reading(packet.clock_ms),
         };
         match packet.body {
-            PacketBody::Request {
-                service,
-                expects_response,
-                fragment,
-            } => self.handle_request(network, key, origin, service, expects_response, fragment),
+            PacketBody::Request(request) => {
+                return self.handle_request(network, key, origin, request);
+            }
             PacketBody::Resume { token, missing } => {
                 self.resume_response(key, origin, token, missing)
             }
             PacketBody::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
-                network.load.add_response(remote_id, Duration::ZERO);
-                self.deliver_arrival(key, ReceivedPacket::Reply(reply), datagram.wire_bytes);
+                let reply = ReceivedPacket::Reply(reply, packet.backlog.into());
+                self.deliver_arrival(key, reply, datagram.wire_bytes);
             }
             PacketBody::Backoff(notice) => {
                 // An older notice may be replayed.
@@ -195,6 +224,7 @@ impl Exchanges {
                 self.handle_stream_packet(network, (key, origin), packet, datagram.wire_bytes);
             }
         }
+        false
     }
 
     fn deliver_arrival(&self, key: ExchangeKey, arrival: ReceivedPacket, wire_bytes: u64) {
@@ -233,13 +263,14 @@ impl Exchanges {
         let hash = blake3::keyed_hash(&self.token_key, &count.to_le_bytes());
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
-}
 
-fn encode_packet(key: ExchangeKey, clock: RequesterClock, body: PacketBody) -> Vec<u8> {
-    let packet = ExchangePacket {
-        exchange_id: key.exchange_id,
-        clock_ms: clock.get_time_ms(),
-        body,
-    };
-    postcard::to_vec(&packet).expect("a packet is serializable")
+    fn encode_packet(&self, key: ExchangeKey, clock: RequesterClock, body: PacketBody) -> Vec<u8> {
+        let packet = ExchangePacket {
+            exchange_id: key.exchange_id,
+            clock_ms: clock.get_time_ms(),
+            body,
+            backlog: self.load.get_receive_delay().into(),
+        };
+        postcard::to_vec(&packet).expect("a packet is serializable")
+    }
 }

@@ -1,5 +1,7 @@
 //! The wire format of exchanges, and the fragmentation of their messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -17,6 +19,7 @@ const MIN_OVERHEAD_BYTES: usize = 92;
 pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
 /// Half of QUIC's initial congestion window.
 pub(super) const MAX_RESPONSE_FRAGMENTS: usize = FragmentSet::BITS as usize;
+pub(crate) const MAX_RESPONSE_BYTES: usize = MAX_RESPONSE_FRAGMENTS * FRAGMENT_BYTES;
 
 /// A random value.
 pub(super) type ExchangeToken = [u8; 8];
@@ -33,16 +36,30 @@ pub(super) struct ExchangePacket {
     #[serde(with = "postcard::fixint::le")]
     pub clock_ms: u32,
     pub body: PacketBody,
+    /// The standing delay of the datagrams that the sender receives.
+    pub backlog: ShortDuration<16>,
+}
+
+/// A duration in one byte, in units of `UNIT_MS`. It is rounded to the nearest value.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ShortDuration<const UNIT_MS: u64>(u8);
+
+impl<const UNIT_MS: u64> From<Duration> for ShortDuration<UNIT_MS> {
+    fn from(duration: Duration) -> Self {
+        let unit_count = (duration.as_millis() as u64).saturating_add(UNIT_MS / 2) / UNIT_MS;
+        Self(unit_count.try_into().unwrap_or(u8::MAX))
+    }
+}
+
+impl<const UNIT_MS: u64> From<ShortDuration<UNIT_MS>> for Duration {
+    fn from(duration: ShortDuration<UNIT_MS>) -> Self {
+        Self::from_millis(u64::from(duration.0) * UNIT_MS)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum PacketBody {
-    /// A part of a length-prefixed frame, which zeros may follow.
-    Request {
-        service: Service,
-        expects_response: bool,
-        fragment: MessageFragment,
-    },
+    Request(RequestPacket),
     /// Asks for fragments of a response that were lost.
     Resume {
         token: ExchangeToken,
@@ -52,6 +69,15 @@ pub(super) enum PacketBody {
     Stream(StreamPacket),
     /// Answers a write, also a notification, besides any [`ExchangeReply`].
     Backoff(BackoffNotice),
+}
+
+/// A part of a length-prefixed frame, which zeros may follow.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RequestPacket {
+    pub service: Service,
+    /// How much longer the requester waits for the response; `None` for a notification.
+    pub timeout: Option<ShortDuration<250>>,
+    pub fragment: MessageFragment,
 }
 
 /// A packet of a short stream, in either direction.
@@ -89,10 +115,12 @@ pub(super) enum ExchangeReply {
     },
     /// Answers a retransmitted request whose handler is still running.
     Pending,
-    /// The handler ended without a frame, the responder has no capacity, or the short stream is unknown.
+    /// The handler ended without a frame, or the short stream is unknown.
     Closed,
     /// The response is too large or no longer stored, so the request needs a stream.
     StreamRequired,
+    /// The responder has no capacity now. A retransmission counts as a new request.
+    Busy,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep};
 
 use super::packet::{
     ExchangeReply, FRAGMENT_BYTES, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS, PacketBody,
-    Reassembly, compute_padded_length, split_message,
+    Reassembly, RequestPacket, compute_padded_length, split_message,
 };
-use super::{ExchangeKey, PacketSubscription, ReceivedPacket, encode_packet};
+use super::{ExchangeKey, PacketSubscription, ReceivedPacket};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{
@@ -30,6 +30,9 @@ const REORDERING_DELAY: Duration = Duration::from_millis(15);
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// Beyond this, padding would cost more datagrams than the validation of the address.
 const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
+
+/// The timeout that a request states if its caller applies one by progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// How a short request may travel.
 #[derive(Clone, Copy)]
@@ -60,19 +63,20 @@ struct OutgoingRequest<'a> {
     address: &'a PeerAddress,
     key: ExchangeKey,
     service: Service,
-    expects_response: bool,
+    /// When the caller stops waiting for the response; `None` for a notification.
+    deadline: Option<Instant>,
     message: Bytes,
     delivery: Delivery<'a>,
 }
 
 impl<'a> OutgoingRequest<'a> {
-    /// `None` if `frame` needs a stream. Without `expected_response_bytes`, it is a notification.
+    /// `None` if `frame` needs a stream. Without the size and the deadline of a `response`, it is a notification.
     fn new(
         network: &'a NetworkState,
         address: &'a PeerAddress,
         service: Service,
         frame: &[u8],
-        expected_response_bytes: Option<usize>,
+        response: Option<(usize, Instant)>,
         delivery: Delivery<'a>,
     ) -> Option<Self> {
         let mut message = postcard::to_vec(&frame.len()).ok()?;
@@ -80,7 +84,7 @@ impl<'a> OutgoingRequest<'a> {
         if length > MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES || !network.exchanges.has_path(address) {
             return None;
         }
-        let padded_length = compute_padded_length(expected_response_bytes.unwrap_or(0));
+        let padded_length = compute_padded_length(response.map_or(0, |(byte_count, _)| byte_count));
         // An open connection delivers a large response one round trip sooner.
         if padded_length > MAX_PADDED_BYTES && network.is_connected(&address.peer_id) {
             return None;
@@ -100,7 +104,7 @@ impl<'a> OutgoingRequest<'a> {
                 exchange_id: network.exchanges.generate_token(),
             },
             service,
-            expects_response: expected_response_bytes.is_some(),
+            deadline: response.map(|(_, deadline)| deadline),
             message: message.into(),
             delivery,
         })
@@ -121,31 +125,32 @@ impl<'a> OutgoingRequest<'a> {
 
     fn send_fragments(&self, mut attempt: u32) {
         // A user may be waiting for the very peer of a round.
-        if self.expects_response && self.delivery.allows_stream() {
+        if self.deadline.is_some() && self.delivery.allows_stream() {
             let mut silences = self.network.exchanges.silences.lock();
             match silences.admit_transmission(self.key.remote_id, attempt) {
                 Some(admitted_attempt) => attempt = admitted_attempt,
                 None => return,
             }
         }
+        let timeout = (self.deadline).map(|deadline| (deadline - Instant::now()).into());
         for fragment in split_message(&self.message) {
-            let body = PacketBody::Request {
+            let body = PacketBody::Request(RequestPacket {
                 service: self.service,
-                expects_response: self.expects_response,
+                timeout,
                 fragment,
-            };
+            });
             self.send_packet(attempt, body);
         }
     }
 
     fn send_packet(&self, attempt: u32, body: PacketBody) {
         let exchanges = &self.network.exchanges;
-        let payload = encode_packet(self.key, exchanges.clock, body);
+        let payload = exchanges.encode_packet(self.key, exchanges.clock, body);
         // Hole punching costs 5 packets, and this peer may never contact the holder again.
         let is_first_contact = attempt == 0 && !exchanges.is_recent_sender(&self.key.remote_id);
         if (matches!(self.service, Service::Write | Service::Read)
             || matches!(self.delivery, Delivery::Redundant))
-            && (is_first_contact || !self.expects_response)
+            && (is_first_contact || self.deadline.is_none())
         {
             return exchanges.socket.send_notification(self.address, &payload);
         }
@@ -174,10 +179,10 @@ impl<'a> OutgoingRequest<'a> {
         let mut retransmission_count = 0;
         let (mut reassembly, mut response_token) = (Reassembly::default(), None);
         loop {
-            let (reply, byte_count) = tokio::select! {
+            let (reply, backlog, byte_count) = tokio::select! {
                 biased;
                 arrival = registration.arrivals.recv() => match arrival {
-                    Some((ReceivedPacket::Reply(reply), byte_count)) => (reply, byte_count),
+                    Some((ReceivedPacket::Reply(reply, backlog), byte_count)) => (reply, backlog, byte_count),
                     Some((ReceivedPacket::Stream(_), _)) => continue,
                     None => return self.network.pool.lock().check_running().and(Err(NetError::Paused)),
                 },
@@ -194,13 +199,21 @@ impl<'a> OutgoingRequest<'a> {
             };
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
+            match reply {
+                ExchangeReply::Busy => self.network.load.add_busy_reply(peer_id, backlog),
+                ExchangeReply::Response { .. } if response_token.is_none() => {
+                    self.network.load.add_response(peer_id, backlog);
+                }
+                _ => {}
+            }
             match (progress, &reply) {
-                (None, _) | (_, ExchangeReply::Closed | ExchangeReply::Pending) => {}
+                (None, _)
+                | (_, ExchangeReply::Closed | ExchangeReply::Pending | ExchangeReply::Busy) => {}
                 (Some(progress), _) => progress.record_response(),
             }
             let (token, fragment) = match reply {
                 ExchangeReply::Response { token, fragment } => (token, fragment),
-                ExchangeReply::Pending => continue,
+                ExchangeReply::Pending | ExchangeReply::Busy => continue,
                 ExchangeReply::Closed => return Err(NetError::Closed),
                 ExchangeReply::StreamRequired => return Ok(None),
             };
@@ -252,18 +265,18 @@ impl NetworkState {
             + self.load.get_backlog_margin()
     }
 
-    /// Sends `frame` and returns the response frame. The caller applies the timeout.
+    /// Sends `frame` and returns the response frame. The caller applies `deadline`.
     pub async fn exchange_frames(
         self: &Arc<Self>,
         address: &PeerAddress,
         service: Service,
         frame: &[u8],
-        expected_response_bytes: usize,
+        (expected_response_bytes, deadline): (usize, Instant),
         delivery: Delivery<'_>,
     ) -> Result<Bytes, NetError> {
-        let expected_bytes = Some(expected_response_bytes);
+        let response = Some((expected_response_bytes, deadline));
         if let Some(request) =
-            OutgoingRequest::new(self, address, service, frame, expected_bytes, delivery)
+            OutgoingRequest::new(self, address, service, frame, response, delivery)
             && let Some(response) = request.fetch_response(None).await?
         {
             return Ok(response);
@@ -285,9 +298,9 @@ impl NetworkState {
         expected_response_bytes: usize,
         progress: &TransferProgress,
     ) -> Result<Option<Bytes>, NetError> {
-        let (expected_bytes, delivery) =
-            (Some(expected_response_bytes), Delivery::DatagramsOrStream);
-        match OutgoingRequest::new(self, address, service, frame, expected_bytes, delivery) {
+        let response = Some((expected_response_bytes, Instant::now() + PROGRESS_TIMEOUT));
+        let delivery = Delivery::DatagramsOrStream;
+        match OutgoingRequest::new(self, address, service, frame, response, delivery) {
             Some(request) => request.fetch_response(Some(progress)).await,
             None => Ok(None),
         }

@@ -13,10 +13,10 @@ use tokio::io::AsyncWrite;
 use tokio::time::Instant;
 
 use super::packet::{
-    ExchangeReply, ExchangeToken, FRAGMENT_BYTES, FragmentSet, MAX_REQUEST_FRAGMENTS,
-    MAX_RESPONSE_FRAGMENTS, MessageFragment, PacketBody, Reassembly, RequesterClock, split_message,
+    ExchangeReply, ExchangeToken, FRAGMENT_BYTES, FragmentSet, MAX_REQUEST_FRAGMENTS, PacketBody,
+    Reassembly, RequestPacket, RequesterClock, split_message,
 };
-use super::{ExchangeKey, Exchanges, encode_packet};
+use super::{ExchangeKey, Exchanges};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{FrameReceiver, FrameSender, Route, Service, Stream, StreamWriter, TrafficMeter};
@@ -40,6 +40,9 @@ const HANDLER_SHARE_DIVISOR: usize = 8;
 pub(super) struct PacketOrigin {
     pub route: Route,
     pub clock: RequesterClock,
+    pub received_at: Instant,
+    /// Whether the packet has waited in a standing queue, and so must start no work that can be repeated.
+    pub is_busy: bool,
 }
 
 struct StoredResponse {
@@ -70,7 +73,7 @@ impl StoredResponse {
 
 enum Exchange {
     Receiving(Reassembly),
-    /// The request has arrived, and this packet answers a retransmission.
+    /// The request has arrived, and this packet answers a retransmission, unless it is `Busy`.
     Replying(ExchangeReply),
     Responding(StoredResponse),
 }
@@ -179,12 +182,11 @@ impl AsRef<[u8]> for RequestBuffer {
     }
 }
 
-/// Sends the first frame written to it as the response, and discards the others.
+/// Sends the bytes of the first write as the response, and discards the others.
 struct ResponseWriter {
     permit: Arc<HandlerPermit>,
     /// `None` for a notification, and after the response.
     origin: Option<PacketOrigin>,
-    message: Vec<u8>,
 }
 
 impl ResponseWriter {
@@ -201,20 +203,13 @@ impl AsyncWrite for ResponseWriter {
         _: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        if self.message.len() + bytes.len() > MAX_RESPONSE_FRAGMENTS * FRAGMENT_BYTES {
-            self.require_stream();
-            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
-        }
         if self.origin.is_some() {
-            self.message.extend_from_slice(bytes);
-            if find_frame_end(&self.message).is_some() {
-                let response = StoredResponse {
-                    token: self.permit.exchanges.generate_token(),
-                    message: std::mem::take(&mut self.message).into(),
-                    sent_bytes: 0,
-                };
-                self.finish_exchange(Exchange::Responding(response));
-            }
+            let response = StoredResponse {
+                token: self.permit.exchanges.generate_token(),
+                message: Bytes::copy_from_slice(bytes),
+                sent_bytes: 0,
+            };
+            self.finish_exchange(Exchange::Responding(response));
         }
         Poll::Ready(Ok(bytes.len()))
     }
@@ -236,6 +231,10 @@ impl StreamWriter for ResponseWriter {
     fn require_stream(&mut self) {
         self.finish_exchange(Exchange::Replying(ExchangeReply::StreamRequired));
     }
+
+    fn report_busy(&mut self) {
+        self.finish_exchange(Exchange::Replying(ExchangeReply::Busy));
+    }
 }
 
 impl Drop for ResponseWriter {
@@ -252,17 +251,28 @@ fn find_frame_end(message: &[u8]) -> Option<usize> {
 
 impl Exchanges {
     /// Passes a complete request to its handler, and answers a retransmitted one from the store.
+    /// Returns whether a handler starts.
     pub(super) fn handle_request(
         self: &Arc<Self>,
         network: &NetworkState,
         key: ExchangeKey,
         origin: PacketOrigin,
-        service: Service,
-        expects_response: bool,
-        fragment: MessageFragment,
-    ) {
-        let mut replies = Vec::new();
+        request: RequestPacket,
+    ) -> bool {
+        let RequestPacket {
+            service,
+            timeout,
+            fragment,
+        } = request;
+        let deadline = timeout.map(|timeout| origin.received_at + timeout.into());
+        if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            return false;
+        }
+        let (expects_response, mut replies) = (deadline.is_some(), Vec::new());
         let message = self.incoming.lock().update_exchange(key, |exchange| {
+            if let Exchange::Replying(ExchangeReply::Busy) = exchange {
+                *exchange = Exchange::Receiving(Reassembly::default());
+            }
             let Exchange::Receiving(reassembly) = exchange else {
                 if expects_response && fragment.index == fragment.count.wrapping_sub(1) {
                     // The response may only be late. Its first fragment lets the requester ask for the rest.
@@ -276,7 +286,18 @@ impl Exchanges {
             Some(message)
         });
         self.send_replies(key, origin, replies);
-        let Some(message) = message else { return };
+        let Some(message) = message else { return false };
+        // A notification completes work that is admitted already, and nobody would repeat it.
+        let is_refused = origin.is_busy && expects_response;
+        let Some(permit) = (!is_refused)
+            .then(|| HandlerPermit::acquire(self, key))
+            .flatten()
+        else {
+            if expects_response {
+                self.finish_exchange(key, origin, Exchange::Replying(ExchangeReply::Busy));
+            }
+            return false;
+        };
         let header_bytes =
             message.len().div_ceil(FRAGMENT_BYTES) * (crate::MAX_PACKET_BYTES - FRAGMENT_BYTES);
         let delay_end = (network.sent_backoffs.get_delay_end(&key.remote_id))
@@ -287,19 +308,12 @@ impl Exchanges {
                 .count_incoming_write(message.len() + header_bytes)
         {
             network.sent_backoffs.add_notice(key.remote_id, notice);
-            let payload = encode_packet(key, origin.clock, PacketBody::Backoff(notice));
+            let payload = self.encode_packet(key, origin.clock, PacketBody::Backoff(notice));
             (self.socket).send_reply(key.remote_id, origin.route, &payload);
         }
-        let Some(permit) = HandlerPermit::acquire(self, key) else {
-            if expects_response {
-                self.finish_exchange(key, origin, Exchange::Replying(ExchangeReply::Closed));
-            }
-            return;
-        };
         let writer = ResponseWriter {
             permit: permit.clone(),
             origin: expects_response.then_some(origin),
-            message: Vec::new(),
         };
         let reader = Cursor::new(RequestBuffer {
             message,
@@ -315,7 +329,9 @@ impl Exchanges {
         // Only a late response slows a sender that has ignored the previous notice.
         stream.receiver.throttle.delay_end =
             delay_end.map(|time| time.min(Instant::now() + MAX_WRITE_DELAY));
+        stream.sender.deadline = deadline;
         network.queue_incoming_stream(stream);
+        true
     }
 
     /// Sends the `missing` fragments to a requester that has received the response's token.
@@ -350,7 +366,7 @@ impl Exchanges {
         replies: Vec<ExchangeReply>,
     ) {
         for reply in replies {
-            let payload = encode_packet(key, origin.clock, PacketBody::Reply(reply));
+            let payload = self.encode_packet(key, origin.clock, PacketBody::Reply(reply));
             (self.socket).send_reply(key.remote_id, origin.route, &payload);
         }
     }

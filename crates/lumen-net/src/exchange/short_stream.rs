@@ -17,7 +17,7 @@ use super::packet::{
 use super::requester::MIN_RETRANSMISSION_DELAY;
 use super::responder::{HandlerPermit, PacketOrigin};
 use super::segments::{MAX_SEGMENTS, ReceiveBuffer, SendBuffer};
-use super::{ExchangeKey, Exchanges, PacketSubscription, ReceivedPacket, encode_packet};
+use super::{ExchangeKey, Exchanges, PacketSubscription, ReceivedPacket};
 use crate::network_state::NetworkState;
 use crate::stream_activity::StreamActivity;
 use crate::traffic_meter::DatagramUsage;
@@ -112,7 +112,7 @@ impl ShortStreamDriver {
                         self.handle_packet(packet).await;
                         true
                     }
-                    Some((ReceivedPacket::Reply(_), _)) | None => false,
+                    Some((ReceivedPacket::Reply(..), _)) | None => false,
                 },
                 Ok(_) = self.pipe.read_buf(&mut bytes), if !self.send_buffer.has_ended => {
                     // Consecutive frames share a segment.
@@ -217,7 +217,7 @@ impl ShortStreamDriver {
             segment,
         });
         let exchanges = &self.network.exchanges;
-        let payload = encode_packet(self.registration.key, exchanges.clock, body);
+        let payload = exchanges.encode_packet(self.registration.key, exchanges.clock, body);
         let byte_count =
             (exchanges.socket).send_request(&self.address, self.retransmission_count, &payload);
         self.update_usage(|usage| usage.traffic.bytes_sent += byte_count);
@@ -270,6 +270,10 @@ impl Exchanges {
         wire_bytes: u64,
     ) {
         if !self.registrations.lock().contains_key(&key) {
+            // The opener retransmits.
+            if origin.is_busy {
+                return;
+            }
             let acquire_permit = |service| Some((service, HandlerPermit::acquire(self, key)?));
             let Some((service, permit)) = packet.service.and_then(acquire_permit) else {
                 let replies = Vec::from_iter(packet.segment.map(|_| ExchangeReply::Closed));

@@ -157,6 +157,7 @@ impl Router {
             route,
             payload: payload.to_vec(),
             wire_bytes: wire_bytes + traversal_bytes.take().unwrap_or(0),
+            received_at: now,
         }))
     }
 

@@ -18,8 +18,8 @@ use super::tcp::TcpLinks;
 use super::tcp_setup::bind_listener;
 use super::udp::UdpPort;
 use crate::{
-    Datagram, ForwardingLimits, Link, PeerAddress, Received, Router, RouterOptions, Traffic,
-    Transmit,
+    Datagram, ForwardingLimits, Link, MAX_PACKET_AGE, PeerAddress, Received, Router, RouterOptions,
+    Traffic, Transmit,
 };
 
 /// A killed process holds its port until the kernel has released its memory.
@@ -313,15 +313,19 @@ impl RouterDriver {
     async fn receive_datagrams(self: Arc<Self>, udp: Arc<UdpPort>) {
         let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
         loop {
-            let (source, length, stride) = udp.receive_segments(&mut buffer).await;
-            self.handle_packets(Link::Udp(source), buffer[..length].chunks(stride));
+            let segments = udp.receive_segments(&mut buffer).await;
+            if segments.delay <= MAX_PACKET_AGE {
+                let packets = buffer[..segments.length].chunks(segments.stride);
+                self.handle_packets(Link::Udp(segments.source), segments.delay, packets);
+            }
         }
     }
 
-    /// Returns whether the router accepted one of `packets`.
+    /// Returns whether the router accepted one of `packets`, which have waited for `delay`.
     pub fn handle_packets<'a>(
         self: &Arc<Self>,
         link: Link,
+        delay: Duration,
         packets: impl Iterator<Item = &'a [u8]> + Clone,
     ) -> bool {
         let byte_count: usize = packets.clone().map(<[u8]>::len).sum();
@@ -352,7 +356,8 @@ impl RouterDriver {
                         segments.bytes.extend_from_slice(packet);
                         deliver_batch(batch.replace(segments));
                     }
-                    (Some(Received::Datagram(datagram)), _) => {
+                    (Some(Received::Datagram(mut datagram)), _) => {
+                        datagram.received_at = now.checked_sub(delay).unwrap_or(now);
                         self.datagram_sender.try_send(datagram).ok();
                     }
                     (Some(Received::Control), _) => self.publish_address(router),

@@ -127,7 +127,7 @@ impl LinkHandler {
 impl BundleHandler for LinkHandler {
     fn handle_packets(&self, packets: &[&[u8]]) {
         if let Some(driver) = self.driver.upgrade()
-            && driver.handle_packets(self.link, packets.iter().copied())
+            && driver.handle_packets(self.link, Duration::ZERO, packets.iter().copied())
             && self.accepted_at.lock().replace(Instant::now()).is_none()
         {
             self.update_entry(|entry| entry.is_established = true);

@@ -3,6 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lru::LruCache;
 use noq::udp::{RecvMeta, Transmit, UdpSocketState};
@@ -50,6 +51,36 @@ pub(super) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address
 }
 
+/// The control buffer of `UdpSocketState` has room for a timestamp only without the ECN bits, which are unused.
+#[cfg(target_os = "linux")]
+fn enable_receive_timestamps(socket: &Socket) {
+    use std::os::fd::AsRawFd;
+
+    sockopt::set_ip_recvtos(socket, false).ok();
+    sockopt::set_ipv6_recvtclass(socket, false).ok();
+    let (is_enabled, length) = (libc::c_int::from(true), size_of::<libc::c_int>() as _);
+    let value = (&raw const is_enabled).cast();
+    // SAFETY: `value` points to `length` bytes, which the kernel only reads.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_TIMESTAMPNS,
+            value,
+            length,
+        )
+    };
+}
+
+/// Datagrams of one source. All but the last have `stride` bytes.
+pub(super) struct ReceivedSegments {
+    pub source: SocketAddr,
+    pub length: usize,
+    pub stride: usize,
+    /// How long they have waited in the socket; zero where the operating system does not report that.
+    pub delay: Duration,
+}
+
 pub(super) struct UdpPort {
     socket: UdpSocket,
     state: UdpSocketState,
@@ -71,6 +102,8 @@ impl UdpPort {
         // refused, the router fragments.
         #[cfg(target_os = "linux")]
         sockopt::set_ip_mtu_discover(&socket, sockopt::Ipv4PathMtuDiscovery::DONT).ok();
+        #[cfg(target_os = "linux")]
+        enable_receive_timestamps(&socket);
         let socket = UdpSocket::from_std(socket.into())?;
         Ok(Self {
             bound_address: socket.local_addr()?,
@@ -175,8 +208,8 @@ impl UdpPort {
         socket.send_to(packet, &destination.into()).map(drop)
     }
 
-    /// Waits for datagrams of one source. Returns that source, their total length and their stride.
-    pub async fn receive_segments(&self, buffer: &mut [u8]) -> (SocketAddr, usize, usize) {
+    /// Waits for datagrams of one source, and writes them to `buffer`.
+    pub async fn receive_segments(&self, buffer: &mut [u8]) -> ReceivedSegments {
         let mut metadata = [RecvMeta::default()];
         loop {
             let receive = || {
@@ -192,7 +225,13 @@ impl UdpPort {
                 {
                     self.contacted_ips.lock().put(source, ip);
                 }
-                return (source, metadata.len, metadata.stride.max(1));
+                let get_age = |time| SystemTime::now().duration_since(UNIX_EPOCH + time).ok();
+                return ReceivedSegments {
+                    source,
+                    length: metadata.len,
+                    stride: metadata.stride.max(1),
+                    delay: metadata.timestamp.and_then(get_age).unwrap_or_default(),
+                };
             }
         }
     }

@@ -3,6 +3,7 @@
 #[cfg(feature = "sockets")]
 mod address_validation;
 mod authentication;
+mod backlogs;
 mod codecs;
 mod evolution;
 mod exchanges;

@@ -120,6 +120,7 @@ impl PacketNetwork {
                 datagram_sender,
                 datagrams: datagrams.into(),
                 quic_packets: Mutex::default(),
+                receive_delay: Mutex::default(),
                 traffic: Arc::default(),
             }
         });
@@ -203,6 +204,8 @@ pub struct Host {
     datagram_sender: mpsc::UnboundedSender<Datagram>,
     datagrams: tokio::sync::Mutex<mpsc::UnboundedReceiver<Datagram>>,
     pub quic_packets: Mutex<Vec<(PeerId, Vec<u8>)>>,
+    /// How long each datagram waits before it is delivered.
+    pub receive_delay: Mutex<Duration>,
     pub traffic: Arc<Mutex<Traffic>>,
 }
 
@@ -353,6 +356,11 @@ impl DatagramSocket for Host {
     }
 
     async fn receive_datagram(&self) -> Option<Datagram> {
-        self.datagrams.lock().await.recv().await
+        let datagram = self.datagrams.lock().await.recv().await?;
+        let due_at = datagram.received_at + *self.receive_delay.lock();
+        if due_at > Instant::now() {
+            sleep_until(due_at).await;
+        }
+        Some(datagram)
     }
 }
