@@ -25,14 +25,13 @@ impl BacklogEstimator {
         }
     }
 
-    /// Adds a datagram that has waited for `delay`, and returns the standing delay.
-    pub fn add_sample(&mut self, now: Instant, delay: Duration) -> Duration {
+    /// Adds a datagram that has waited for `delay`.
+    pub fn add_sample(&mut self, now: Instant, delay: Duration) {
         self.window_min_delay = self.window_min_delay.min(delay);
         if now - self.window_started_at >= WINDOW {
             self.window_started_at = now;
             self.standing_delay = std::mem::replace(&mut self.window_min_delay, delay);
         }
-        self.standing_delay
     }
 
     /// Whether a request that has waited for `delay` is refused, so that later ones wait less.

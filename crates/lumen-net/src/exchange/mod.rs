@@ -167,7 +167,8 @@ impl Exchanges {
         while let Some(datagram) = self.socket.receive_datagram().await {
             let now = Instant::now();
             let delay = now - datagram.received_at;
-            self.load.add_receive_delay(backlog.add_sample(now, delay));
+            self.load.add_receive_delay(delay);
+            backlog.add_sample(now, delay);
             if network.pool.lock().check_running().is_ok() {
                 let is_busy = backlog.should_refuse_request(delay);
                 request_count += usize::from(self.handle_datagram(network, datagram, is_busy));

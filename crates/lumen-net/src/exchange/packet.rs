@@ -36,7 +36,7 @@ pub(super) struct ExchangePacket {
     #[serde(with = "postcard::fixint::le")]
     pub clock_ms: u32,
     pub body: PacketBody,
-    /// The standing delay of the datagrams that the sender receives.
+    /// How long the datagrams that the sender receives have recently waited.
     pub backlog: ShortDuration<16>,
 }
 

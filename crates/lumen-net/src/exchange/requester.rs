@@ -16,7 +16,8 @@ use super::{ExchangeKey, PacketSubscription, ReceivedPacket};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{
-    MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic, TrafficMeter, TransferProgress,
+    MAX_FRAME_BYTES, NetError, PeerAddress, RetryClass, Service, Traffic, TrafficMeter,
+    TransferProgress,
 };
 
 /// The shortest wait before a request is retransmitted. Long round trips and queuing extend it.
@@ -28,6 +29,8 @@ const MIN_REDUNDANT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(3);
 const REORDERING_DELAY: Duration = Duration::from_millis(15);
 /// Later retransmissions wait up to this multiple of the first delay.
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// A peer that has left more transmissions unanswered is probably offline.
+const MAX_FOREGROUND_ATTEMPT: u32 = 3;
 /// Beyond this, padding would cost more datagrams than the validation of the address.
 const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 
@@ -124,13 +127,23 @@ impl<'a> OutgoingRequest<'a> {
     }
 
     fn send_fragments(&self, mut attempt: u32) {
+        let is_retransmission = attempt > 0 && self.deadline.is_some();
+        let (load, peer_id) = (&self.network.load, self.key.remote_id);
         // A user may be waiting for the very peer of a round.
         if self.deadline.is_some() && self.delivery.allows_stream() {
             let mut silences = self.network.exchanges.silences.lock();
-            match silences.admit_transmission(self.key.remote_id, attempt) {
+            match silences.admit_transmission(peer_id, attempt) {
                 Some(admitted_attempt) => attempt = admitted_attempt,
                 None => return,
             }
+        }
+        let class = match self.delivery {
+            Delivery::Redundant => RetryClass::Background,
+            _ if attempt > MAX_FOREGROUND_ATTEMPT => RetryClass::Background,
+            _ => RetryClass::Foreground,
+        };
+        if is_retransmission && !load.try_retry_peer(class, &peer_id) {
+            return;
         }
         let timeout = (self.deadline).map(|deadline| (deadline - Instant::now()).into());
         for fragment in split_message(&self.message) {
@@ -190,6 +203,7 @@ impl<'a> OutgoingRequest<'a> {
                     retransmission_count += 1;
                     let missing = reassembly.get_missing_set();
                     match response_token {
+                        Some(_) if !self.network.load.try_retry(RetryClass::Foreground, 1) => {}
                         Some(token) => self.send_packet(retransmission_count - 1, PacketBody::Resume { token, missing }),
                         None => self.send_fragments(retransmission_count),
                     }
@@ -262,7 +276,7 @@ impl NetworkState {
         let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
         backoff.max(2 * round_trip_time)
             + 2 * self.get_queuing_delay()
-            + self.load.get_backlog_margin()
+            + self.load.get_receive_delay()
     }
 
     /// Sends `frame` and returns the response frame. The caller applies `deadline`.

@@ -22,8 +22,8 @@ use crate::network_state::NetworkState;
 use crate::stream_activity::StreamActivity;
 use crate::traffic_meter::DatagramUsage;
 use crate::{
-    FrameReceiver, FrameSender, MAX_DATAGRAM_BYTES, NetError, PeerAddress, Service, Stream,
-    StreamWriter, TrafficMeter,
+    FrameReceiver, FrameSender, MAX_DATAGRAM_BYTES, NetError, PeerAddress, RetryClass, Service,
+    Stream, StreamWriter, TrafficMeter,
 };
 
 /// Holds all segments of one direction, so the driver never waits for the reader.
@@ -182,8 +182,10 @@ impl ShortStreamDriver {
         if self.retransmission_count > MAX_RETRANSMISSION_COUNT {
             return false;
         }
-        for segment in self.send_buffer.list_unacknowledged() {
-            self.send_packet(Some(segment));
+        if (self.network.load).try_retry_peer(RetryClass::Foreground, &self.address.peer_id) {
+            for segment in self.send_buffer.list_unacknowledged() {
+                self.send_packet(Some(segment));
+            }
         }
         self.schedule_retransmission();
         true
