@@ -276,7 +276,10 @@ impl NetworkState {
         let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
         backoff.max(2 * round_trip_time)
             + 2 * self.get_queuing_delay()
-            + self.load.get_receive_delay()
+            + self
+                .load
+                .get_receive_delay()
+                .max(self.load.get_backlog_margin())
     }
 
     /// Sends `frame` and returns the response frame. The caller applies `deadline`.
