@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::introducers::KEEP_ALIVE_INTERVAL;
+use super::introducers::RENEWAL_INTERVAL;
 use super::packet::{
     RouterPacket, RouterToken, ShortPeerId, are_tokens_equal, compute_token, encode_forwarded,
 };
@@ -15,7 +15,7 @@ use super::table::LruTable;
 use super::{Link, Route, Router, Transmit};
 use crate::{NetworkOptions, NetworkSecret};
 
-const CLIENT_TIMEOUT: Duration = KEEP_ALIVE_INTERVAL.saturating_mul(3);
+const CLIENT_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_add(Duration::from_secs(5));
 /// Further clients are asked to move. With one public peer in five, the average is 8.
 const PREFERRED_MAX_CLIENTS: usize = 16;
 const MAX_CLIENTS: usize = 512;

@@ -13,10 +13,15 @@ use super::packet::RouterFrame;
 use super::reachability::has_wider_scope;
 use super::routes::AttemptBackoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, Trust};
-use crate::{Introducer, PeerAddress};
+use crate::{Introducer, PeerAddress, RetryClass, TICK, get_next_tick};
 
-/// Keeps the NAT mapping open, and bounds the time until a dead introducer is noticed.
-pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// An introducer that was not heard for this long gets a keep-alive, so that its death is noticed.
+const KEEP_ALIVE_INTERVAL: Duration = TICK.saturating_mul(5);
+/// The same for the one that was heard first, if neither was heard. So the keep-alives alternate, and
+/// a failure of both is noticed sooner.
+const ALTERNATION_INTERVAL: Duration = TICK.saturating_mul(3);
+/// A registration is sent at least this often, because some NATs keep a mapping only for outgoing packets.
+pub(super) const RENEWAL_INTERVAL: Duration = TICK.saturating_mul(15);
 /// An introducer that is silent for this long is replaced, and a candidate is given up.
 const FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// That timeout grows by this many times the recent delay of answers. Each replacement changes the
@@ -27,9 +32,6 @@ const MAX_ANSWER_DELAY: Duration = Duration::from_secs(2);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A peer that may be public searches this long for the replacement of a failed introducer.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Maintenance runs at least this often. If it is this late, the process was stopped, and may be on
-/// another network now.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// The candidates are the latest public peers, introducers and relays that this peer has learned of.
 const MAX_CANDIDATES: usize = 64;
 /// While introducers are missing, this many candidates are tried per [`RESPONSE_TIMEOUT`].
@@ -51,6 +53,8 @@ struct IntroducerRegistration {
     /// A decaying maximum of the time from a request to its answer.
     answer_delay: Duration,
     sent_at: Instant,
+    /// When the introducer last answered, forwarded a packet or sent a datagram.
+    heard_at: Instant,
     unanswered_since: Option<Instant>,
     /// The retransmissions since `unanswered_since`.
     backoff: AttemptBackoff,
@@ -68,6 +72,19 @@ impl IntroducerRegistration {
     fn is_working(&self, now: Instant) -> bool {
         self.is_accepted && !self.is_silent_for(now, self.get_failure_timeout())
     }
+
+    /// An introducer that is heard while its answer is missing has a queue of at least that delay.
+    fn record_arrival(&mut self, now: Instant) {
+        self.heard_at = now;
+        if let Some(requested_at) = self.unanswered_since {
+            self.answer_delay = (self.answer_delay).max(MAX_ANSWER_DELAY.min(now - requested_at));
+        }
+    }
+}
+
+/// The last tick at or before `deadline`.
+fn get_last_tick(deadline: Instant) -> Instant {
+    get_next_tick(deadline - TICK, TICK)
 }
 
 #[derive(Default)]
@@ -86,26 +103,37 @@ impl Introducers {
         self.next_maintenance_at = Some(self.next_maintenance_at.map_or(time, |own| own.min(time)));
     }
 
-    /// The keep-alives of two registrations alternate, which halves the time until a failure of both
-    /// is noticed.
-    fn get_next_send_time(&self, index: usize) -> Instant {
+    fn get_next_keep_alive_time(&self, index: usize) -> Instant {
+        let get_active_time = |entry: &IntroducerRegistration| entry.sent_at.max(entry.heard_at);
         let entry = &self.registrations[index];
+        let active_at = get_active_time(entry);
         let alternating_at = match &self.registrations[..] {
-            [_, _] => Some(self.registrations[1 - index].sent_at)
-                .filter(|other_sent_at| (*other_sent_at, 1 - index) > (entry.sent_at, index))
-                .map(|other_sent_at| other_sent_at + KEEP_ALIVE_INTERVAL / 2),
+            [_, _] => Some(get_active_time(&self.registrations[1 - index]))
+                .filter(|other_active_at| (*other_active_at, 1 - index) > (active_at, index))
+                .map(|other_active_at| other_active_at + ALTERNATION_INTERVAL),
             _ => None,
         };
-        [alternating_at, entry.backoff.next_attempt_at]
-            .into_iter()
-            .flatten()
-            .fold(entry.sent_at + KEEP_ALIVE_INTERVAL, Instant::min)
+        let deadline = (active_at + KEEP_ALIVE_INTERVAL).min(entry.sent_at + RENEWAL_INTERVAL);
+        get_last_tick(alternating_at.map_or(deadline, |time| time.min(deadline)))
+    }
+
+    /// Counts a forwarded packet or a datagram from `peer_id` on `link` as the answer to a keep-alive.
+    /// TCP does not count, because the keep-alives of such a link also test UDP.
+    pub fn record_traffic(&mut self, now: Instant, peer_id: PeerId, link: Link) {
+        for entry in &mut self.registrations {
+            if link == Link::Udp(entry.introducer.socket_address)
+                && entry.introducer.peer_id == peer_id
+            {
+                entry.record_arrival(now);
+            }
+        }
     }
 
     /// Keeps the other addresses of the same peer, because `introducer` may be the stale one.
-    pub fn insert_candidate(&mut self, now: Instant, introducer: Introducer) {
+    /// Returns whether it is new.
+    fn insert_candidate(&mut self, introducer: Introducer) -> bool {
         if (self.candidates.iter()).any(|candidate| candidate.introducer == introducer) {
-            return;
+            return false;
         }
         if self.candidates.len() >= MAX_CANDIDATES {
             let candidates = self.candidates.iter().enumerate();
@@ -116,9 +144,7 @@ impl Introducers {
             introducer,
             backoff: AttemptBackoff::default(),
         });
-        if self.working_count < PeerAddress::MAX_INTRODUCERS {
-            self.schedule_maintenance(now);
-        }
+        true
     }
 
     pub fn remove_candidate(&mut self, peer_id: PeerId) {
@@ -135,10 +161,10 @@ impl Introducers {
         let mut registrations = self.registrations.iter_mut();
         let registration = registrations.find(|entry| entry.introducer.peer_id == peer_id)?;
         (registration.is_accepted, registration.is_crowded) = (true, is_crowded);
-        if let Some(requested_at) = registration.unanswered_since {
-            let delay = MAX_ANSWER_DELAY.min(now - requested_at);
-            registration.answer_delay = delay.max(registration.answer_delay * 3 / 4);
+        if registration.unanswered_since.is_some() {
+            registration.answer_delay = registration.answer_delay * 3 / 4;
         }
+        registration.record_arrival(now);
         (registration.unanswered_since, registration.backoff) = Default::default();
         self.schedule_maintenance(now);
         let accepted =
@@ -169,6 +195,15 @@ impl Router {
         })
     }
 
+    pub(super) fn offer_candidate(&mut self, now: Instant, introducer: Introducer) {
+        if self.introducers.insert_candidate(introducer)
+            && self.introducers.working_count < PeerAddress::MAX_INTRODUCERS
+            && is_introducer_required(introducer, self.get_public_address())
+        {
+            self.introducers.schedule_maintenance(now);
+        }
+    }
+
     /// Considers the public peers and the introducers in `addresses`, the best first.
     pub fn offer_introducers(&mut self, now: Instant, addresses: &[PeerAddress]) {
         if matches!(self.first_contact, FirstContact::Unknown) && !addresses.is_empty() {
@@ -190,7 +225,7 @@ impl Router {
                 .chain(public_peer)
             {
                 if introducer.peer_id != self.local_id {
-                    self.introducers.insert_candidate(now, introducer);
+                    self.offer_candidate(now, introducer);
                 }
             }
         }
@@ -256,6 +291,8 @@ impl Router {
             let registration = &self.introducers.registrations[index];
             if registration.unanswered_since.is_none()
                 && now - registration.sent_at >= FAILURE_TIMEOUT
+                && now - registration.heard_at >= RESPONSE_TIMEOUT
+                && (self.retry_budget).try_spend(now, RetryClass::Background, 1)
             {
                 self.send_registration(now, index);
                 self.introducers
@@ -307,34 +344,45 @@ impl Router {
         }
     }
 
-    pub(super) fn maintain_introducers(&mut self, now: Instant) {
-        if (self.introducers.next_maintenance_at)
-            .is_some_and(|time| now - time >= MAINTENANCE_INTERVAL)
-        {
-            self.verify_introducers(now);
+    /// Whether an unanswered registration is sent again now. A trial takes no token: it ends soon, and
+    /// a peer that has just started needs its tokens for its catch-up.
+    fn start_retransmission(&mut self, now: Instant, index: usize) -> bool {
+        let entry = &mut self.introducers.registrations[index];
+        if entry.unanswered_since.is_none() || !entry.backoff.is_due(now) {
+            return false;
         }
+        let is_granted =
+            !entry.is_accepted || (self.retry_budget).try_spend(now, RetryClass::Foreground, 1);
+        if !is_granted {
+            entry.backoff.try_start_attempt(now, RESPONSE_TIMEOUT);
+        }
+        is_granted
+    }
+
+    pub(super) fn maintain_introducers(&mut self, now: Instant) {
         let public_address = self.get_public_address();
         let is_required = |introducer| is_introducer_required(introducer, public_address);
         (self.introducers.registrations).retain(|entry| is_required(entry.introducer));
         let needs_introducers = public_address.is_none()
             || !self.introducers.registrations.is_empty()
             || (self.introducers.candidates.iter()).any(|entry| is_required(entry.introducer));
+        let may_be_public = self.measurement.has_udp_dial_back() && public_address.is_none();
+        let get_removal_timeout = |entry: &IntroducerRegistration| match entry.is_accepted {
+            // Without introducers, this peer counts as public and can replace them.
+            true if may_be_public => entry.get_failure_timeout() + REPLACEMENT_TIMEOUT,
+            true => REMOVAL_TIMEOUT,
+            false => FAILURE_TIMEOUT,
+        };
         if !needs_introducers {
             self.introducers.working_count = 0;
         } else {
-            self.introducers
-                .registrations
-                .retain(|entry| match entry.is_accepted {
-                    // Without introducers, this peer counts as public and can replace them.
-                    true if self.measurement.has_udp_dial_back() && public_address.is_none() => {
-                        !entry.is_silent_for(now, entry.get_failure_timeout() + REPLACEMENT_TIMEOUT)
-                    }
-                    true => !entry.is_silent_for(now, REMOVAL_TIMEOUT),
-                    false => !entry.is_silent_for(now, FAILURE_TIMEOUT),
-                });
+            (self.introducers.registrations)
+                .retain(|entry| !entry.is_silent_for(now, get_removal_timeout(entry)));
             self.count_working_introducers(now);
             for index in 0..self.introducers.registrations.len() {
-                if now >= self.introducers.get_next_send_time(index) {
+                if now >= self.introducers.get_next_keep_alive_time(index)
+                    || self.start_retransmission(now, index)
+                {
                     self.send_registration(now, index);
                 }
             }
@@ -343,27 +391,26 @@ impl Router {
         let introducers = &self.introducers;
         let registration_times =
             (introducers.registrations.iter().enumerate()).flat_map(|(index, entry)| {
-                let failure_at = entry
-                    .unanswered_since
-                    .map(|time| time + entry.get_failure_timeout());
+                let add_timeout = |timeout| entry.unanswered_since.map(|time| time + timeout);
                 [
-                    Some(introducers.get_next_send_time(index)),
-                    failure_at,
-                    Some(now + MAINTENANCE_INTERVAL),
+                    Some(introducers.get_next_keep_alive_time(index)),
+                    entry.backoff.next_attempt_at,
+                    add_timeout(entry.get_failure_timeout()),
+                    add_timeout(get_removal_timeout(entry)),
                 ]
             });
         let needs_trials =
             needs_introducers && introducers.working_count < PeerAddress::MAX_INTRODUCERS;
-        let trial_times = (introducers.candidates.iter())
-            .map(|candidate| candidate.backoff.next_attempt_at)
-            .chain([introducers.next_trial_at])
-            // A candidate's IPv6 route appears without notice.
-            .chain([self
-                .measurement
-                .is_ipv6_only()
-                .then(|| now + MAINTENANCE_INTERVAL)])
-            .filter(|_| needs_trials);
-        let times = registration_times.chain(trial_times).flatten();
+        let trial_times = needs_trials.then(|| {
+            // Neither a candidate's IPv6 route nor the end of an overload causes maintenance.
+            let needs_poll =
+                self.measurement.is_ipv6_only() || self.retry_budget.is_overloaded(now);
+            (introducers.candidates.iter())
+                .map(|candidate| candidate.backoff.next_attempt_at)
+                .chain([introducers.next_trial_at])
+                .chain([needs_poll.then(|| get_next_tick(now, TICK))])
+        });
+        let times = (registration_times.chain(trial_times.into_iter().flatten())).flatten();
         self.introducers.next_maintenance_at = times.filter(|time| *time > now).min();
     }
 
@@ -408,6 +455,7 @@ impl Router {
                 is_crowded: false,
                 answer_delay: Duration::ZERO,
                 sent_at: now,
+                heard_at: now,
                 unanswered_since: None,
                 backoff: AttemptBackoff::default(),
             });

@@ -10,13 +10,14 @@ use tokio::time::Instant;
 use super::links::is_local_address;
 use super::packet::{RouterFrame, RouterToken, are_tokens_equal};
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, Transmit, Trust};
+use crate::align_deadline;
 
 /// The bound on the own addresses that are advertised.
 const MAX_OWN_ADDRESSES: usize = 4;
 /// After this long without a report of the own address, the sender of the next packet is asked.
 const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 /// One observer suffices for a new IP address once the current one has been contradicted for this
-/// long, and no report has confirmed it. Each working introducer reports twice in that time.
+/// long, and no report has confirmed it. An introducer that no longer reaches it reports twice in that time.
 const CONTRADICTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_OBSERVERS: usize = 4;
 /// A check fails once this many of its requests were received and caused no dial-back. A public
@@ -161,7 +162,7 @@ impl AddressMeasurement {
             Some(true) => MAX_CHECK_INTERVAL,
             _ => (2 * self.check_interval).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL),
         };
-        self.next_request_at = Some(now + self.check_interval);
+        self.next_request_at = Some(align_deadline(now + self.check_interval));
         // The token stays valid for a late dial-back.
         self.check = ReachabilityCheck {
             token: self.check.token,

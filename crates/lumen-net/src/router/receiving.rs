@@ -146,6 +146,9 @@ impl Router {
         self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
         let initial_bytes = self.caused_bytes;
         let payload = self.handle_frames(now, sender_id, route, &frames);
+        if payload.is_some() || matches!(route, Route::Forwarded { .. }) {
+            (self.introducers).record_traffic(now, route.get_hop_id(sender_id), route.link());
+        }
         let wire_bytes = route.count_wire_bytes(bytes.len()) + self.caused_bytes - initial_bytes;
         let traversal_bytes = &mut self.get_peer(now, sender_id).traversal_bytes;
         let Some(payload) = payload else {

@@ -273,6 +273,6 @@ impl Router {
         };
         (relay.introducer, relay.query_backoff) = (Some(introducer), None);
         self.introducers.remove_candidate(peer_id);
-        self.introducers.insert_candidate(now, introducer);
+        self.offer_candidate(now, introducer);
     }
 }
