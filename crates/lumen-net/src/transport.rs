@@ -125,7 +125,7 @@ pub trait Transport: Send + Sync + 'static {
 pub struct Datagram {
     /// The authenticated sender, which holds the network secret.
     pub remote_id: PeerId,
-    /// How it arrived.
+    /// The route of a reply: the one by which it arrived, or a direct one that its sender has offered.
     pub route: Route,
     /// At most [`MAX_DATAGRAM_BYTES`](crate::MAX_DATAGRAM_BYTES).
     pub payload: Vec<u8>,

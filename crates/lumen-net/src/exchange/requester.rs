@@ -42,7 +42,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 pub enum Delivery<'a> {
     /// In datagrams if the path and the sizes allow it, and otherwise on a stream.
     DatagramsOrStream,
-    /// The same, if other requests make up for a loss. A first contact starts no hole punching. It is retransmitted only
+    /// The same, if other requests make up for a loss. It is retransmitted only
     /// after seconds, because at the start of an overload the retransmissions would multiply the queues.
     Redundant,
     /// Never on a stream. The datagrams are added to the meter.
@@ -159,12 +159,7 @@ impl<'a> OutgoingRequest<'a> {
     fn send_packet(&self, attempt: u32, body: PacketBody) {
         let exchanges = &self.network.exchanges;
         let payload = exchanges.encode_packet(self.key, exchanges.clock, body);
-        // Hole punching costs 5 packets, and this peer may never contact the holder again.
-        let is_first_contact = attempt == 0 && !exchanges.is_recent_sender(&self.key.remote_id);
-        if (matches!(self.service, Service::Write | Service::Read)
-            || matches!(self.delivery, Delivery::Redundant))
-            && (is_first_contact || self.deadline.is_none())
-        {
+        if attempt == 0 && self.deadline.is_none() {
             return exchanges.socket.send_notification(self.address, &payload);
         }
         let byte_count = (exchanges.socket).send_request(self.address, attempt, &payload);

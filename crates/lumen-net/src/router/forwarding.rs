@@ -215,8 +215,10 @@ impl Router {
         address: SocketAddr,
     ) {
         let link = Link::Udp(address);
-        let is_unused = (self.links.get_peer_id(link)).is_none_or(|other_id| other_id == peer_id);
-        if is_unused && !self.is_relay && self.get_route(now, peer_id).is_none() {
+        if self.links.is_available_to(link, peer_id)
+            && !self.is_relay
+            && self.get_route(now, peer_id).is_none()
+        {
             self.links.insert_link(now, link, peer_id, 0);
             self.record_arrival(now, peer_id, Route::Direct(link));
             self.challenge_link(now, link);

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::fragments::MtuState;
 use super::packet::{RouterFrame, RouterToken, are_tokens_equal, compute_token};
-use super::routes::AttemptBackoff;
+use super::routes::{AttemptBackoff, ROUTE_LIFETIME};
 use super::table::LruTable;
 use super::{RESPONSE_TIMEOUT, Route, Router, Transmit};
 use crate::RetryClass;
@@ -18,8 +18,8 @@ use crate::RetryClass;
 /// A source address may be forged, so it receives at most this multiple of the bytes that it sent,
 /// plus one ping, until it answers a ping. QUIC has the same limit.
 pub(crate) const AMPLIFICATION_FACTOR: usize = 3;
-/// A token is valid in its period and the next.
-const TOKEN_PERIOD_SECONDS: u64 = 10;
+/// A token is valid in its period and the next, because its pong may wait as long as a route lasts.
+const TOKEN_PERIOD_SECONDS: u64 = ROUTE_LIFETIME.as_secs();
 /// The interval of the challenges of a link starts at this value, and doubles [`MAX_CHALLENGE_DOUBLINGS`] times.
 const MIN_CHALLENGE_INTERVAL: Duration = RESPONSE_TIMEOUT.checked_div(2).unwrap();
 const MAX_CHALLENGE_DOUBLINGS: u32 = 5;
@@ -81,6 +81,8 @@ struct LinkState {
     /// The bytes that may be sent before validation.
     allowance_bytes: i64,
     challenge_backoff: AttemptBackoff,
+    /// The token of a ping that came with a datagram. The next datagram carries its pong.
+    unanswered_token: Option<RouterToken>,
     mtu: MtuState,
 }
 
@@ -148,7 +150,38 @@ impl LinkTable {
             .map(|(link, state)| (*link, state.peer_id))
     }
 
+    /// Whether no other peer than `peer_id` has used `link`.
+    pub fn is_available_to(&self, link: Link, peer_id: PeerId) -> bool {
+        self.get_peer_id(link)
+            .is_none_or(|other_id| other_id == peer_id)
+    }
+
+    pub fn postpone_pong(&mut self, link: Link, token: RouterToken) {
+        if let Some(state) = self.states.get_mut(&link) {
+            state.unanswered_token = Some(token);
+        }
+    }
+
+    /// Lets `link` carry a multiple of `byte_count` before its validation.
+    pub fn grant_allowance(
+        &mut self,
+        now: Instant,
+        link: Link,
+        peer_id: PeerId,
+        byte_count: usize,
+    ) {
+        self.get_or_insert(now, link, peer_id).allowance_bytes +=
+            (AMPLIFICATION_FACTOR * byte_count) as i64;
+    }
+
+    /// Records `byte_count` bytes from `link`, which may be none.
     pub fn insert_link(&mut self, now: Instant, link: Link, peer_id: PeerId, byte_count: usize) {
+        let state = self.get_or_insert(now, link, peer_id);
+        state.has_received_packet |= byte_count > 0;
+        state.allowance_bytes += (AMPLIFICATION_FACTOR * byte_count) as i64;
+    }
+
+    fn get_or_insert(&mut self, now: Instant, link: Link, peer_id: PeerId) -> &mut LinkState {
         let create_state = || LinkState {
             peer_id,
             // Anyone can replay a packet over a new incoming connection.
@@ -156,6 +189,7 @@ impl LinkTable {
             has_received_packet: false,
             allowance_bytes: 0,
             challenge_backoff: AttemptBackoff::default(),
+            unanswered_token: None,
             mtu: MtuState::default(),
         };
         if self.states.is_full() && self.states.get(&link).is_none() {
@@ -168,8 +202,7 @@ impl LinkTable {
         if state.peer_id != peer_id {
             *state = create_state();
         }
-        state.has_received_packet |= byte_count > 0;
-        state.allowance_bytes += (AMPLIFICATION_FACTOR * byte_count) as i64;
+        state
     }
 
     pub fn remove_link(&mut self, link: Link) -> Option<PeerId> {
@@ -303,6 +336,35 @@ impl Router {
         {
             state.allowance_bytes -= byte_count as i64;
         }
+    }
+
+    /// The pong and the ping with which a datagram to `peer_id` at `address` validates that link.
+    /// There are none unless the link's allowance has `required_bytes`, because they must not delay it.
+    pub(super) fn take_validation_frames(
+        &mut self,
+        now: Instant,
+        (peer_id, address): (PeerId, SocketAddr),
+        required_bytes: Option<usize>,
+    ) -> [Option<RouterFrame<'static>>; 2] {
+        let link = Link::Udp(address);
+        let state = (self.links.states.get_mut(&link)).filter(|state| state.peer_id == peer_id);
+        if let Some((state, byte_count)) = state.as_ref().zip(required_bytes)
+            && !state.is_validated
+            && state.allowance_bytes < byte_count as i64
+        {
+            return [None, None];
+        }
+        let (token, is_validated) = state.map_or((None, false), |state| {
+            (state.unanswered_token.take(), state.is_validated)
+        });
+        let needs_ping = !is_validated && !self.first_contact.is_exempt(peer_id);
+        [
+            token.map(|token| RouterFrame::Pong {
+                token,
+                observed_address: Some(address),
+            }),
+            needs_ping.then(|| self.create_ping(now, peer_id, Route::Direct(link))),
+        ]
     }
 
     /// Sends a ping without a limit and without the fallback to TCP. Returns its length.

@@ -2,6 +2,7 @@
 //!
 //! The protocol is specified in `docs/protocol/reachability.md`.
 
+mod direct_replies;
 mod first_contact;
 mod forwarding;
 mod fragments;

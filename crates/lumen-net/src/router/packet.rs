@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 
+use super::direct_replies::RouteOffer;
 use crate::{Introducer, NetworkSecret};
 
 /// The first byte of a sealed packet. It changes only if releases cannot run side by side.
@@ -33,9 +34,10 @@ pub(super) const HEADER_BYTES: usize =
 pub(super) const FORWARD_OVERHEAD_BYTES: usize =
     1 + size_of::<ShortPeerId>() + size_of::<RouterToken>();
 pub(super) const FORWARDED_OVERHEAD_BYTES: usize = 1 + size_of::<ShortPeerId>();
+pub(super) const SEALING_OVERHEAD_BYTES: usize = HEADER_BYTES + AEAD_TAG_BYTES;
 pub(super) const MAX_FRAMES_BYTES: usize =
-    MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - HEADER_BYTES - AEAD_TAG_BYTES;
-const RELAY_QUERY_BYTES: usize = HEADER_BYTES + AEAD_TAG_BYTES;
+    MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - SEALING_OVERHEAD_BYTES;
+const RELAY_QUERY_BYTES: usize = SEALING_OVERHEAD_BYTES;
 const DATAGRAM_FRAME_OVERHEAD_BYTES: usize = 5;
 
 /// The random nonce of a sealed packet.
@@ -206,6 +208,7 @@ pub(super) fn encode_relay_query(proof: [u8; 32], sender_id: PeerId) -> Vec<u8> 
 #[derive(Serialize, Deserialize)]
 pub(super) enum RouterFrame<'a> {
     Datagram(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// If it follows a [`Self::Datagram`], its pong waits for the next datagram on the same link.
     Ping {
         token: RouterToken,
     },
@@ -262,6 +265,8 @@ pub(super) enum RouterFrame<'a> {
     RequestTcpPing {
         socket_address: SocketAddr,
     },
+    /// Follows the [`Self::Datagram`] of a forwarded request.
+    OfferRoute(RouteOffer),
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -271,9 +276,25 @@ fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result
 impl RouterFrame<'_> {
     /// The frame with its length prefix.
     pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_vec(self).expect("a frame is serializable");
-        let prefix = postcard::to_vec(&body.len()).expect("a length is serializable");
-        [prefix, body].concat()
+        let mut bytes = Vec::with_capacity(MAX_PACKET_BYTES);
+        self.try_append_to(&mut bytes);
+        bytes
+    }
+
+    /// Appends the frame with its length prefix, unless `bytes` would exceed [`MAX_FRAMES_BYTES`].
+    pub fn try_append_to(&self, bytes: &mut Vec<u8>) -> bool {
+        let (mut body, mut prefix) = ([0; MAX_FRAMES_BYTES], [0; 2]);
+        let Ok(body) = postcard::to_slice(self, &mut body) else {
+            return false;
+        };
+        let prefix =
+            postcard::to_slice(&body.len(), &mut prefix).expect("the length is under 2^14");
+        let fits = bytes.len() + prefix.len() + body.len() <= MAX_FRAMES_BYTES;
+        if fits {
+            bytes.extend_from_slice(prefix);
+            bytes.extend_from_slice(body);
+        }
+        fits
     }
 }
 

@@ -62,6 +62,10 @@ pub(super) struct AddressMeasurement {
     is_current: bool,
     /// The latest observer in the scope of `observed_address`, and its report.
     latest_report: Option<(SocketAddr, SocketAddr)>,
+    /// Whether observers at different IP addresses see `observed_address`, unlike behind a symmetric NAT.
+    pub is_mapping_shared: Option<bool>,
+    /// How many pings have passed the own NAT and another one since a direct reply was last in doubt.
+    pub punched_hole_count: u8,
     /// Since when all such reports have had another IP address than `observed_address`.
     contradicted_since: Option<Instant>,
     /// The latest such observers, newest first.
@@ -132,6 +136,7 @@ impl AddressMeasurement {
 
     pub fn handle_network_change(&mut self) {
         (self.is_current, self.next_report_at) = (false, None);
+        (self.is_mapping_shared, self.punched_hole_count) = Default::default();
         self.observers.clear();
     }
 
@@ -251,6 +256,10 @@ impl Router {
         if is_new {
             (measurement.observed_address, measurement.is_current) = (Some(report), true);
             (measurement.check, measurement.check_interval) = Default::default();
+            (
+                measurement.is_mapping_shared,
+                measurement.punched_hole_count,
+            ) = Default::default();
             measurement.observers.clear();
             // The result for a narrower scope must not remove the introducers.
             measurement
@@ -263,7 +272,14 @@ impl Router {
             measurement.contradicted_since = contradicted_since.or(Some(now));
             measurement.next_report_at = Some(now + RESPONSE_TIMEOUT);
         }
-        measurement.latest_report = Some((observer, report));
+        let previous = measurement.latest_report.replace((observer, report));
+        if measurement.observed_address != Some(report) {
+            measurement.is_mapping_shared = Some(false);
+        } else if previous
+            .is_some_and(|(other, address)| other.ip() != observer.ip() && address == report)
+        {
+            measurement.is_mapping_shared = Some(true);
+        }
         measurement.observers.retain(|(id, _)| *id != peer_id);
         measurement.observers.push_front((peer_id, observer));
         measurement.observers.truncate(MAX_OBSERVERS);

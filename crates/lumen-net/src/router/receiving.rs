@@ -146,6 +146,9 @@ impl Router {
         self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
         let initial_bytes = self.caused_bytes;
         let payload = self.handle_frames(now, sender_id, route, &frames);
+        let reply_route = (payload.is_some() && matches!(route, Route::Forwarded { .. }))
+            .then(|| self.select_direct_reply_route(now, sender_id, &frames, byte_count))
+            .flatten();
         if payload.is_some() || matches!(route, Route::Forwarded { .. }) {
             (self.introducers).record_traffic(now, route.get_hop_id(sender_id), route.link());
         }
@@ -157,7 +160,7 @@ impl Router {
         };
         Some(Received::Datagram(Datagram {
             remote_id: sender_id,
-            route,
+            route: reply_route.unwrap_or(route),
             payload: payload.to_vec(),
             wire_bytes: wire_bytes + traversal_bytes.take().unwrap_or(0),
             received_at: now,
@@ -187,6 +190,9 @@ impl Router {
             kinds.push(kind);
             match (frame, route) {
                 (RouterFrame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
+                (&RouterFrame::Ping { token }, Route::Direct(link)) if payload.is_some() => {
+                    self.links.postpone_pong(link, token);
+                }
                 (&RouterFrame::Ping { token }, _) => answers.push(RouterFrame::Pong {
                     token,
                     observed_address: udp_source,
@@ -202,6 +208,7 @@ impl Router {
                     self.handle_probe_answer(now, link, token);
                     is_fresh = self.validate_link(now, sender_id, link, token);
                     if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
+                        self.confirm_punched_hole(sender_id);
                         self.handle_address_report(now, (sender_id, source), report);
                     }
                 }
@@ -210,6 +217,7 @@ impl Router {
                         && !self.links.is_udp_blocked()
                         && self.start_requested_punch(now, sender_id) =>
                 {
+                    self.suspend_direct_replies(sender_id);
                     self.punch_holes(now, sender_id, socket_addresses);
                 }
                 (&RouterFrame::RequestTcpPing { socket_address }, _)

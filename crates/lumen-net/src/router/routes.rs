@@ -9,11 +9,11 @@ use tokio::time::Instant;
 
 use super::links::is_local_address;
 use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, RouterFrame, ShortPeerId};
-use super::{Link, RESPONSE_TIMEOUT, Router, Trust};
+use super::{Link, RESPONSE_TIMEOUT, Router, Transmit, Trust};
 use crate::{Introducer, PeerAddress, RetryBudget, RetryClass, Traffic};
 
 /// NATs and firewalls keep an idle UDP mapping for 30 s.
-const ROUTE_LIFETIME: Duration = Duration::from_secs(25);
+pub(super) const ROUTE_LIFETIME: Duration = Duration::from_secs(25);
 /// Hole punching repeats at intervals that double up to this.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hole in the own NAT stays open, so a silent peer is pinged only this often.
@@ -133,6 +133,10 @@ pub(super) struct PeerRoutes {
     punch_backoff: AttemptBackoff,
     /// When the own NAT was last opened toward the peer, unless a packet of it has arrived since.
     punched_at: Option<Instant>,
+    /// The forwarded bytes of the peer's datagrams since its latest offer of a route.
+    pub forwarded_bytes: usize,
+    /// After the peer's offer of a route: what its pong adds to the count of punched holes.
+    pub unconfirmed_hole_count: Option<u8>,
     /// When the peer's next request for hole punching is served.
     next_requested_punch_at: Instant,
     /// The bytes of hole punching that are not yet attributed to a datagram; `None` outside one.
@@ -191,6 +195,8 @@ impl Router {
             probe_backoff: AttemptBackoff::default(),
             punch_backoff: AttemptBackoff::default(),
             punched_at: None,
+            forwarded_bytes: 0,
+            unconfirmed_hole_count: None,
             next_requested_punch_at: now,
             traversal_bytes: None,
             quic_overhead: Traffic::default(),
@@ -434,6 +440,42 @@ impl Router {
         self.send_with_introduction(now, peer_id, (route, trust), &frames);
     }
 
+    /// Like [`Self::start_traversal`], for the first transmission of a request. Its first attempt offers
+    /// a route where possible, and so do further requests until that attempt has timed out.
+    fn start_request_traversal(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        route: Route,
+    ) -> Option<RouterFrame<'static>> {
+        let peer = self.peers.get(&peer_id.into())?;
+        let (selected, backoff) = (peer.get_route(now), peer.punch_backoff);
+        let is_first_attempt = backoff.attempt_count <= u32::from(!backoff.is_due(now));
+        if !matches!(route, Route::Forwarded { .. }) || !is_first_attempt {
+            return self.start_traversal(now, peer_id, route);
+        }
+        let destination = peer.address.socket_addresses.first();
+        let offer = destination.and_then(|address| self.create_route_offer(*address));
+        match offer {
+            Some(offer) if !self.links.is_udp_blocked() => {
+                let peer = self.peers.get_mut(&peer_id.into())?;
+                if peer.punch_backoff.try_start_attempt(now, RESPONSE_TIMEOUT) {
+                    (peer.traversal_bytes, peer.punched_at) = (Some(0), Some(now));
+                    // Unlike a ping, this causes no packet if it arrives.
+                    let (link, packet) = (
+                        Link::Udp(offer.destination),
+                        self.seal_frames(peer_id, Vec::new())?,
+                    );
+                    self.queue_transmit(Transmit { link, packet });
+                }
+                Some(RouterFrame::OfferRoute(offer))
+            }
+            // Hole punching seldom passes a symmetric NAT, and there may be no second request.
+            _ if selected.is_none() && self.measurement.is_mapping_shared == Some(false) => None,
+            _ => self.start_traversal(now, peer_id, route),
+        }
+    }
+
     /// Opens the own NAT toward the peer, and returns the frame that asks it to do the same.
     pub(super) fn start_traversal(
         &mut self,
@@ -522,7 +564,15 @@ impl Router {
             self.request_client_introduction(now, peer_id);
         }
         for route in self.select_routes(now, peer_id, attempt) {
-            self.send_with_traversal(now, peer_id, route, vec![RouterFrame::Datagram(payload)]);
+            let traversal = match attempt {
+                0 => self.start_request_traversal(now, peer_id, route.0),
+                _ => self.start_traversal(now, peer_id, route.0),
+            };
+            let datagram = RouterFrame::Datagram(payload);
+            match traversal {
+                Some(frame) => self.send_with_introduction(now, peer_id, route, &[datagram, frame]),
+                None => self.send_with_introduction(now, peer_id, route, &[datagram]),
+            }
         }
         if let Some(newer_address) = newer_address {
             self.record_address(now, &newer_address);
@@ -544,7 +594,7 @@ impl Router {
         }
     }
 
-    /// Sends `payload` on the route by which a datagram of `peer_id` has arrived.
+    /// Sends `payload` on the [`route`](crate::Datagram::route) of a datagram of `peer_id`.
     pub fn send_reply(&mut self, now: Instant, peer_id: PeerId, route: Route, payload: &[u8]) {
         let frames = [RouterFrame::Datagram(payload)];
         self.send_frames(now, peer_id, route, Trust::Source, &frames);

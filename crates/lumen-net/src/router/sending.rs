@@ -8,9 +8,13 @@ use tokio::time::Instant;
 use super::forwarding::compute_forward_proof;
 use super::links::is_local_address;
 use super::packet::{
-    FORWARDED_OVERHEAD_BYTES, MAX_FRAMES_BYTES, RouterFrame, SealedHeader, encode_forward,
+    FORWARDED_OVERHEAD_BYTES, MAX_FRAMES_BYTES, RouterFrame, SEALING_OVERHEAD_BYTES, SealedHeader,
+    encode_forward,
 };
 use super::{CipherContext, Link, PacketNonce, Route, Router, Transmit, Trust, WIRE_VERSION};
+
+/// A pong with an IPv6 address, and a ping.
+const MAX_VALIDATION_BYTES: usize = 41;
 
 impl Router {
     pub(super) fn encode_header(&self, peer_id: PeerId, nonce: PacketNonce) -> Option<Vec<u8>> {
@@ -40,7 +44,7 @@ impl Router {
         Some([header, frames].concat())
     }
 
-    /// Sends `frames` in as few packets as hold them.
+    /// Sends `frames` in as few packets as hold them. A datagram's packet also validates its link.
     pub(super) fn send_frames(
         &mut self,
         now: Instant,
@@ -49,17 +53,33 @@ impl Router {
         trust: Trust,
         frames: &[RouterFrame],
     ) {
-        let mut frames = frames.iter().map(RouterFrame::encode).peekable();
-        while let Some(mut bytes) = frames.next() {
-            while let Some(next) =
-                frames.next_if(|next| bytes.len() + next.len() <= MAX_FRAMES_BYTES)
+        let Some((first, mut rest)) = frames.split_first() else {
+            return;
+        };
+        let mut bytes = first.encode();
+        while let Some((next, others)) = rest.split_first()
+            // An offer is of no use without its datagram.
+            && (next.try_append_to(&mut bytes) || matches!(next, RouterFrame::OfferRoute(_)))
+        {
+            rest = others;
+        }
+        if let (RouterFrame::Datagram(_), Route::Direct(Link::Udp(address))) = (first, route)
+            && bytes.len() + MAX_VALIDATION_BYTES <= MAX_FRAMES_BYTES
+        {
+            let required_bytes = (trust == Trust::Source)
+                .then(|| SEALING_OVERHEAD_BYTES + bytes.len() + MAX_VALIDATION_BYTES);
+            for frame in self
+                .take_validation_frames(now, (peer_id, address), required_bytes)
+                .iter()
+                .flatten()
             {
-                bytes.extend(next);
-            }
-            if let Some(packet) = self.seal_frames(peer_id, bytes) {
-                self.send_on_route(now, peer_id, route, trust, packet);
+                frame.try_append_to(&mut bytes);
             }
         }
+        if let Some(packet) = self.seal_frames(peer_id, bytes) {
+            self.send_on_route(now, peer_id, route, trust, packet);
+        }
+        self.send_frames(now, peer_id, route, trust, rest);
     }
 
     pub(super) fn send_on_route(

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::packet_network::{HostKind, LATENCY};
 
-use super::{Fixture, HOME_KINDS, Peer, SETTLING_TIME, create_pair};
+use super::{FULL_SETTLING_TIME, Fixture, HOME_KINDS, Peer, SETTLING_TIME, create_pair, is_ping};
 
 #[tokio::test(start_paused = true)]
 async fn peer_replaces_dead_introducers_within_8_seconds() {
@@ -62,6 +62,53 @@ async fn slow_introducers_are_kept() {
         sleep(Duration::from_secs(20)).await;
         assert_eq!(peer.get_address(), address, "delay_ms = {delay_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_packets_replace_keep_alives_but_not_the_renewal_of_the_mapping() {
+    let (fixture, [sender, peer]) = create_pair([HostKind::Symmetric; 2]).await;
+    sleep(FULL_SETTLING_TIME).await;
+    let (address, initial_count) = (
+        peer.get_address(),
+        fixture.switch.packets.list_packets().len(),
+    );
+    for index in 0..60 {
+        let address = PeerAddress {
+            introducers: vec![address.introducers[index % 2]],
+            ..address.clone()
+        };
+        (sender.host).with_router(|router, now| router.send_notification(now, &address, &[]));
+        sleep(Duration::from_secs(1)).await;
+    }
+    let packets = fixture
+        .switch
+        .packets
+        .list_packets()
+        .split_off(initial_count);
+    let pings =
+        (packets.iter()).filter(|sent| sent.sender_id == peer.host.peer_id && is_ping(sent));
+    assert_eq!((pings.count(), peer.get_address()), (8, address));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_router_has_no_deadline_between_its_keep_alives() {
+    let (fixture, [peer, _]) = create_pair([HostKind::PortRestricted; 2]).await;
+    sleep(FULL_SETTLING_TIME).await;
+    let mut deadlines = BTreeSet::new();
+    let initial_count = fixture.switch.packets.list_packets().len();
+    for _ in 0..1000 {
+        sleep(LATENCY).await;
+        let (deadline, now) = (peer.host).with_router(|router, now| (router.poll_timeout(), now));
+        deadlines.extend(deadline.filter(|time| *time <= now + LATENCY));
+    }
+    let packets = fixture
+        .switch
+        .packets
+        .list_packets()
+        .split_off(initial_count);
+    let pings =
+        (packets.iter()).filter(|sent| sent.sender_id == peer.host.peer_id && is_ping(sent));
+    assert_eq!((deadlines.len(), pings.count()), (15, 15));
 }
 
 #[tokio::test(start_paused = true)]

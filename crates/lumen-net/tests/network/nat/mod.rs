@@ -1,6 +1,7 @@
 //! Reachability, introducers, hole punching, forwarding and relays, in virtual time.
 
 mod authentication;
+mod direct_replies;
 mod forwarding;
 mod introducers;
 mod limited_reachability;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::exchanges::{request_bytes, serve_bytes};
 use crate::memory_transport::Switch;
-use crate::packet_network::{Host, HostKind, HostOptions};
+use crate::packet_network::{Host, HostKind, HostOptions, SentPacket};
 use crate::support::{TIMEOUT, start_network};
 
 const HOME_KINDS: [HostKind; 4] = [
@@ -34,6 +35,8 @@ const ROUND_REQUEST: (usize, &[u8]) = (200, &[0; 120]);
 const EXPECTED_ROUND_RESPONSE_BYTES: usize = 600;
 /// Ends just after a keep-alive of a new peer, so that the next [`QUIET_TIME`] has none.
 const SETTLING_TIME: Duration = Duration::from_millis(5600);
+/// No check of the reachability follows for minutes after this.
+const FULL_SETTLING_TIME: Duration = Duration::from_secs(700);
 const QUIET_TIME: Duration = Duration::from_millis(1900);
 
 #[derive(Clone)]
@@ -155,4 +158,9 @@ async fn create_pair(kinds: [HostKind; 2]) -> (Fixture, [Peer; 2]) {
 
 fn list_kind_pairs() -> impl Iterator<Item = [HostKind; 2]> {
     (HOME_KINDS.into_iter()).flat_map(|first| HOME_KINDS.map(|second| [first, second]))
+}
+
+/// Whether the first frame after the header of 53 bytes has the length and the variant of a ping.
+fn is_ping(sent: &SentPacket) -> bool {
+    sent.transmit.packet.get(53..55) == Some(&[9, 1])
 }

@@ -7,11 +7,7 @@ use tokio::time::sleep;
 
 use crate::packet_network::{HostKind, SentPacket};
 
-use super::{Fixture, Peer, create_pair};
-
-const HEADER_BYTES: usize = 53;
-/// The length and the variant of a ping frame.
-const PING_PREFIX: [u8; 2] = [9, 1];
+use super::{Fixture, Peer, create_pair, is_ping};
 
 /// The packets from `sender` to the advertised socket of `receiver`.
 fn list_direct_packets(fixture: &Fixture, [sender, receiver]: [&Peer; 2]) -> Vec<SentPacket> {
@@ -46,8 +42,7 @@ async fn unanswered_challenges_and_requests_for_the_own_address_back_off() {
         sleep(Duration::from_millis(100)).await;
     }
     let packets = list_direct_packets(&fixture, [&server, &client]);
-    let is_ping = |sent: &&SentPacket| sent.transmit.packet[HEADER_BYTES..][..2] == PING_PREFIX;
-    let ping_count = packets.iter().filter(is_ping).count();
+    let ping_count = packets.iter().filter(|sent| is_ping(sent)).count();
     assert!((5..=25).contains(&ping_count), "{ping_count}");
 }
 

@@ -26,9 +26,17 @@ async fn round_between_any_kinds_costs_under_2_kilobytes_and_reports_its_bytes()
         assert!(byte_count < 2000, "{kinds:?}: {byte_count}");
         // The requester cannot see a lost ping, or one that follows the response.
         assert!((reported_bytes..reported_bytes + 300).contains(&byte_count));
+        let is_direct_reply = matches!(
+            kinds,
+            [
+                HostKind::Public,
+                HostKind::PortRestricted | HostKind::Symmetric
+            ]
+        );
         let hop_count = 2
             + 2 * u32::from(kinds[1] != HostKind::Public)
-            + 2 * u32::from(kinds[0] == HostKind::TcpOnly);
+            + 2 * u32::from(kinds[0] == HostKind::TcpOnly)
+            - u32::from(is_direct_reply);
         assert_eq!(duration, hop_count * LATENCY, "{kinds:?}");
         assert_eq!(fixture.switch.count_handshakes(), 0);
     }
