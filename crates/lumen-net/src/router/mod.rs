@@ -122,8 +122,7 @@ pub struct Router {
     started_at: Instant,
     links: LinkTable,
     peers: LruTable<ShortPeerId, PeerRoutes>,
-    /// By the proof of a recent packet, its copies on new and on established links.
-    copy_counts: LruTable<packet::RouterToken, [u8; 2]>,
+    copy_counts: replays::CopyCounts,
     /// When a download was last asked to take another forwarder.
     forwarder_moved_at: Instant,
     first_contact: FirstContact,
@@ -155,7 +154,7 @@ impl Router {
             started_at: now,
             links: LinkTable::new(),
             peers: LruTable::new(),
-            copy_counts: LruTable::new(),
+            copy_counts: replays::CopyCounts::new(now),
             forwarder_moved_at: now,
             first_contact: FirstContact::default(),
             measurement,

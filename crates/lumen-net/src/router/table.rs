@@ -3,18 +3,19 @@
 use std::hash::Hash;
 use std::time::Duration;
 
+use foldhash::fast::RandomState;
 use lru::LruCache;
 use tokio::time::Instant;
 
-const MAX_ENTRIES: usize = 16_384;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const MAX_ENTRIES: usize = 16_384;
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Each value is stored with the time of its last use. An insertion evicts the idle ones.
-pub(super) struct LruTable<Key, Value>(LruCache<Key, (Value, Instant)>);
+pub(super) struct LruTable<Key, Value>(LruCache<Key, (Value, Instant), RandomState>);
 
 impl<Key: Hash + Eq, Value> LruTable<Key, Value> {
     pub fn new() -> Self {
-        Self(LruCache::unbounded())
+        Self(LruCache::unbounded_with_hasher(RandomState::default()))
     }
 
     /// Counts as a use.

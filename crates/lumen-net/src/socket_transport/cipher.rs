@@ -4,6 +4,7 @@
 use std::num::NonZero;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
+use foldhash::fast::RandomState;
 use lru::LruCache;
 use lumen_core::{PeerId, SecretKey};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
@@ -19,16 +20,18 @@ pub struct PeerCipher {
     local_id: PeerId,
     secret_scalar: [u8; 32],
     /// By remote ID and network secret.
-    keys: LruCache<(PeerId, [u8; 32]), [u8; 32]>,
+    keys: LruCache<(PeerId, [u8; 32]), [u8; 32], RandomState>,
 }
 
 impl PeerCipher {
     /// Creates the cipher of the peer that has `peer_key`.
     pub fn new(peer_key: &SecretKey) -> Self {
+        let mut keys = LruCache::unbounded_with_hasher(RandomState::default());
+        keys.resize(MAX_CACHED_KEYS);
         Self {
             local_id: peer_key.peer_id(),
             secret_scalar: SigningKey::from_bytes(&peer_key.to_bytes()).to_scalar_bytes(),
-            keys: LruCache::sparse(MAX_CACHED_KEYS),
+            keys,
         }
     }
 
@@ -38,7 +41,9 @@ impl PeerCipher {
         let derive_key = || {
             let public_key = VerifyingKey::from_bytes(&remote_id.0).ok();
             let public_key = public_key.filter(|key| !key.is_weak()).ok_or(())?;
-            let shared_point = public_key.to_montgomery().mul_clamped(self.secret_scalar);
+            // This equals the Montgomery ladder, which has no vectorized implementation.
+            let shared_point =
+                (public_key.to_edwards().mul_clamped(self.secret_scalar)).to_montgomery();
             let (low_id, high_id) = (self.local_id.min(remote_id), self.local_id.max(remote_id));
             let material = [shared_point.0, low_id.0, high_id.0, secret];
             Ok::<_, ()>(blake3::derive_key(KEY_CONTEXT, material.as_flattened()))

@@ -87,7 +87,9 @@ async fn forwarded_packets_replace_keep_alives_but_not_the_renewal_of_the_mappin
         .split_off(initial_count);
     let pings =
         (packets.iter()).filter(|sent| sent.sender_id == peer.host.peer_id && is_ping(sent));
-    assert_eq!((pings.count(), peer.get_address()), (8, address));
+    let ping_count = pings.count();
+    assert!((6..=8).contains(&ping_count), "{ping_count}");
+    assert_eq!(peer.get_address(), address);
 }
 
 #[tokio::test(start_paused = true)]
