@@ -288,6 +288,9 @@ impl Router {
         check.confirmed_count += u32::from(confirmed_observer.is_some());
         if is_new {
             self.continue_check(now);
+        } else if contradicted_since.is_none() && measurement.contradicted_since.is_some() {
+            // The other introducer confirms a new address.
+            self.verify_introducers(now);
         }
     }
 
