@@ -174,16 +174,19 @@ async fn list_entries(repair: &Repair, job: RepairJob) -> (Vec<IndexEntry>, bool
     } else {
         MAX_PROBE_RECORD_COUNT
     };
-    let mut entries = match job.task {
-        RepairTask::Handoff => list_handoff_entries(repair, job.range, max_count).await,
-        _ => list_save_entries(repair, job, max_count).await,
+    let list_range = async |range, max_count| match job.task {
+        RepairTask::Handoff => list_handoff_entries(repair, range, max_count).await,
+        _ => list_save_entries(repair, range, max_count).await,
     };
+    let mut entries = list_range(job.range, max_count).await;
     let has_more = entries.len() == max_count;
-    // The next job starts at an address, so it takes all records of the last one.
+    // The next job starts at an address, so a job has all records of each of its addresses.
     if has_more {
         let last_address = entries[max_count - 1].id.address();
-        entries
-            .truncate((entries.partition_point(|entry| entry.id.address() < last_address)).max(1));
+        entries.truncate(entries.partition_point(|entry| entry.id.address() < last_address));
+        if entries.is_empty() {
+            entries = list_range(AddressRange::new(last_address, 1), usize::MAX).await;
+        }
     }
     (entries, has_more)
 }
@@ -220,16 +223,24 @@ async fn list_handoff_entries(
         .await
 }
 
-/// The saves that `job` covers, without those that the store has lost.
-async fn list_save_entries(repair: &Repair, job: RepairJob, max_count: usize) -> Vec<IndexEntry> {
+/// The saves in `range`, without those that the store has lost.
+async fn list_save_entries(
+    repair: &Repair,
+    range: AddressRange,
+    max_count: usize,
+) -> Vec<IndexEntry> {
     let index = repair.services.store.get_index();
     let list_entries = move |store: &Store| {
-        let first_id = u128::from(job.range.start()) << 96;
+        let first_id = u128::from(range.start()) << 96;
         let mut cursor = first_id.checked_sub(1).map(IdPrefix::from_u128);
         let mut entries = Vec::new();
         loop {
-            let mut ids = store.list_saved_writes(.., cursor, max_count - entries.len());
-            ids.retain(|id| job.range.contains(id.address()));
+            let mut ids = store.list_saved_writes(
+                ..,
+                cursor,
+                MAX_HANDOFF_RECORD_COUNT.min(max_count - entries.len()),
+            );
+            ids.retain(|id| range.contains(id.address()));
             let Some(last_id) = ids.last() else {
                 return entries;
             };

@@ -462,3 +462,23 @@ fn empty_peer_without_a_vote_leaves_while_its_slice_has_no_quorum() {
         assert_eq!(progress, Default::default());
     });
 }
+
+#[test]
+fn leave_hands_off_an_address_with_more_records_than_a_job() {
+    run_simulation(1, async |simulation| {
+        let peers = crate::reads::add_voters(&simulation, 6).await;
+        let key = simulation.create_key();
+        let records = simulation.create_records(17_001, 16);
+        let sign_retraction = |successor: &VerifiedRecord| {
+            let retraction = lumen_core::Retraction {
+                target: records[0].id(),
+                successor: Some(successor.id()),
+            };
+            VerifiedRecord::sign_retraction(&key, records[0].timestamp(), retraction)
+        };
+        let retractions = Vec::from_iter(records[1..].iter().map(sign_retraction));
+        append_records(&peers, &retractions);
+        let progress = peers[5].peer().leave_network(Duration::from_secs(90)).await;
+        assert_eq!(progress, LeaveProgress::default());
+    });
+}
