@@ -40,6 +40,10 @@ pub struct Ballot {
 impl Ballot {
     /// Removes the votes in `ranges`, where the work has failed. The stamps stay.
     pub fn withhold_votes(&mut self, ranges: impl IntoIterator<Item = AddressRange>) {
+        let mut ranges = ranges.into_iter().peekable();
+        if ranges.peek().is_none() {
+            return;
+        }
         let mut votes = RingMap::from_iter(self.votes.drain(..));
         for range in ranges {
             votes.update_range(range, |vote| vote.vote_floor = None);

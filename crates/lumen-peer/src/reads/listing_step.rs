@@ -410,7 +410,7 @@ async fn scan_complete_holder(
         // Each holder reads the start of its slice, so a later listing finds its cached results.
         holders.sort_by_key(|it| (address.wrapping_sub(it.slice.range().start()), it.peer_id()));
     }
-    holders.sort_by_cached_key(|holder| reads.slow_holders.contains(holder.peer_id()));
+    holders.sort_by_cached_key(|holder| reads.is_holder_slow(holder.peer_id()));
     let get_delay = |holder: &PeerRecord| {
         get_hedge_delay(&reads.services, holder.peer_id()) + TRANSFER_HEDGE_DELAY
     };

@@ -26,7 +26,7 @@ mod trial_limiter;
 use std::sync::{Arc, OnceLock};
 
 use lumen_core::{
-    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Record, Timestamp,
+    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PeerId, PublicKey, Record, Timestamp,
     VerifiedRecord,
 };
 use lumen_query::{Filter, MissingCounts};
@@ -205,6 +205,11 @@ impl Reads {
             index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),
         }
+    }
+
+    /// Whether `peer_id` has recently been slow or reported a backlog, so that it is asked last.
+    fn is_holder_slow(&self, peer_id: PeerId) -> bool {
+        self.slow_holders.contains(peer_id) || self.services.network.load().is_peer_busy(&peer_id)
     }
 
     /// The listing pages in progress.

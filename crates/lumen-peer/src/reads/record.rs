@@ -9,16 +9,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{FusedFuture, join_all};
-use lumen_core::{AddressRange, PeerId, Record, RecordId, VerifiedRecord};
+use lumen_core::{AddressRange, ChunkState, PeerId, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
 use lumen_quorum::{Ballot, KnownHistories, Rule, Tally};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
-use super::hedging::ask_hedged;
+use super::hedging::{ask_hedged, wait_for_retry_budget};
 use super::message::{GetResponse, REQUEST_TIMEOUT, ReadRequest};
-use super::record_holders::{collect_record_votes, count_hops, find_ranked_holders};
+use super::record_holders::{RecordHolders, count_hops};
 use super::replicas::find_possible_replicas;
 use super::request_group::RequestGroup;
 use super::retraction_requests::store_retractions;
@@ -51,7 +51,9 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
         .read_permits
         .try_acquire()
         .map_err(|_| ReadError::Overloaded)?;
+    let holders = &RecordHolders::new(reads, id.address());
     let search = RecordSearch {
+        holders,
         group: RequestGroup::new(reads, None),
         id,
         copy: SetOnce::new(),
@@ -71,7 +73,7 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
         let subject = matched.ok_or(ReadError::NotFound)?.subject();
         let retraction_search = RetractionSearch::new(reads, subject, retractions);
         let is_confirmed = !search.has_unmatched_retractions.into_inner()
-            || Box::pin(retraction_search.ask_quorum(None)).await;
+            || Box::pin(retraction_search.ask_quorum(holders, None)).await;
         return Err(create_withdrawal_error(
             retraction_search.into_retractions(),
             is_confirmed,
@@ -81,7 +83,7 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
     let mut is_confirmed = true;
     if record.retraction().is_none() {
         let retraction_search = RetractionSearch::new(reads, record.subject(), retractions);
-        is_confirmed = Box::pin(retraction_search.ask_quorum(Some(ballot))).await;
+        is_confirmed = Box::pin(retraction_search.ask_quorum(holders, Some(ballot))).await;
         let retractions = retraction_search.into_retractions();
         if !retractions.is_empty() {
             erase_own_copy(reads, id, &retractions).await;
@@ -115,6 +117,7 @@ async fn erase_own_copy(reads: &Reads, id: RecordId, retractions: &[Record]) {
 /// The search for a copy.
 struct RecordSearch<'a> {
     group: RequestGroup<'a>,
+    holders: &'a RecordHolders<'a>,
     id: RecordId,
     /// The first valid copy, and the ballot of its holder. It ends the search.
     copy: SetOnce<(Record, (PeerId, Ballot))>,
@@ -183,6 +186,10 @@ impl RecordSearch<'_> {
         let (group, reads) = (&self.group, self.group.reads);
         let range = AddressRange::new(self.id.address(), 1);
         let mut tally = reads.services.voting.create_tally(Rule::Read, &[range]);
+        // A record that a complete store lacks is rarely found, so few voters would send the same copy.
+        if reads.slice.get_slice().get_state_at(self.id.address()) == Some(ChunkState::Complete) {
+            return self.ask_voters(&mut tally).await;
+        }
         let mut first_answer = pin!(self.ask_one_holder(tally.get_known_histories()).fuse());
         let first_timeout = FIRST_HOLDER_TIMEOUT + get_saturation_margin(&reads.services);
         let result = group
@@ -208,14 +215,16 @@ impl RecordSearch<'_> {
 
     async fn ask_one_holder(&self, known: KnownHistories) -> Option<(PeerId, Ballot)> {
         let reads = self.group.reads;
-        let holders = find_ranked_holders(reads, self.id).await?;
+        let holders = self.holders.find_ranked().await;
         let get_delay = |holder: &PeerRecord| {
             HEDGE_DELAY_PER_HOP * count_hops(reads, holder)
                 + HEDGE_MARGIN
                 + get_saturation_margin(&reads.services)
         };
         let ask = |holder| self.ask_peer(holder, known.clone());
-        ask_hedged(&self.group, &holders, get_delay, ask).await
+        let answer = ask_hedged(&self.group, holders, get_delay, ask).await;
+        (self.holders.silent_ids.lock()).clone_from(&self.group.overtaken_ids.lock());
+        answer
     }
 
     /// Returns true at the first quorum. Without one, it also asks the peers that can have a pending write.
@@ -229,12 +238,13 @@ impl RecordSearch<'_> {
                 let _ = group.run_until_stall(delay, voting_failed.notified()).await;
                 let mut peers = find_possible_replicas(reads, self.id.address()).await;
                 peers.retain(|peer| !self.asked_ids.lock().contains(&peer.peer_id()));
+                wait_for_retry_budget(reads, peers.len()).await;
                 let ask = |peer| self.ask_peer(peer, KnownHistories::default());
                 join_all(peers.iter().map(|peer| ask(peer))).await;
             }
             .fuse()
         );
-        let mut voting = pin!(collect_record_votes(reads, self.id, tally, ask));
+        let mut voting = pin!(self.holders.collect_votes(tally, ask));
         let has_quorum = tokio::select! {
             biased;
             has_quorum = &mut voting => has_quorum,

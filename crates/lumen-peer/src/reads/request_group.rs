@@ -58,6 +58,10 @@ impl<'a> RequestGroup<'a> {
         }
     }
 
+    pub fn is_listing_step(&self) -> bool {
+        self.window.is_some()
+    }
+
     /// The bytes of these requests or, in a listing step, of all steps.
     pub fn count_concurrent_bytes(&self) -> u64 {
         let progress = (self.window).map_or(&self.progress, |window| &window.progress);

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Reads;
 use super::message::{ReadRequest, RetractionVote};
-use super::record_holders::collect_record_votes;
+use super::record_holders::RecordHolders;
 use super::request_group::RequestGroup;
 use super::server::read_local_retractions;
 use crate::holder_selection::get_saturation_margin;
@@ -50,7 +50,11 @@ impl<'a> RetractionSearch<'a> {
     }
 
     /// Returns whether a quorum has answered. `first_ballot` is that of a store without a retraction.
-    pub async fn ask_quorum(&self, first_ballot: Option<(PeerId, Ballot)>) -> bool {
+    pub async fn ask_quorum(
+        &self,
+        holders: &RecordHolders<'_>,
+        first_ballot: Option<(PeerId, Ballot)>,
+    ) -> bool {
         let (reads, id) = (self.group.reads, self.subject.0);
         let range = AddressRange::new(id.address(), 1);
         let mut tally = reads.services.voting.create_tally(Rule::Read, &[range]);
@@ -60,7 +64,7 @@ impl<'a> RetractionSearch<'a> {
         let timeout = CONFIRMATION_TIMEOUT + get_saturation_margin(&reads.services);
         let ask = |voter: Arc<PeerRecord>, known| async move { self.ask_peer(&voter, known).await };
         if !tally.is_decided() && self.wait_until_online(&tally, timeout).await {
-            let voting = collect_record_votes(reads, id, &mut tally, ask);
+            let voting = holders.collect_votes(&mut tally, ask);
             let _ = self.group.run_until_stall(timeout, voting).await;
         }
         // The own store need not be a voter, and can have a retraction that is not saved yet.
@@ -76,7 +80,11 @@ impl<'a> RetractionSearch<'a> {
         if services.network.is_paused() {
             return false;
         }
-        let epoch = services.membership.get_neighborhood().epoch;
+        let current = services.membership.get_neighborhood();
+        if current.is_known && !current.neighbors.is_empty() {
+            return true;
+        }
+        let epoch = current.epoch;
         let mut neighborhood = services.membership.watch_neighborhood();
         let started_at = (reads.epoch_start.lock().filter(|it| it.0 == epoch)).map(|it| it.1);
         let deadline = started_at.unwrap_or_else(Instant::now) + timeout;

@@ -433,3 +433,32 @@ fn coverage_does_not_count_a_holder_without_room_as_complete() {
         }
     });
 }
+
+/// Each peer is the reader in turn, so that it is a voter, another holder, or no holder.
+#[test]
+fn read_asks_only_a_quorum_of_voters() {
+    run_simulation(14, async |simulation| {
+        let peers = simulation.add_peers(40).await;
+        sleep(Duration::from_secs(150)).await;
+        let records = simulation.create_records(10 * peers.len(), 100);
+        let (saved, absent) = records.split_at(records.len() / 2);
+        peers[0].save_records(saved).await;
+        sleep(Duration::from_secs(30)).await;
+        let count_packets = || {
+            let machines = peers.iter().map(SimulatedPeer::machine);
+            let loads = machines.map(|it| simulation.network().get_machine_load(it));
+            loads.map(|(count, _)| count).sum::<u64>() / 2
+        };
+        for (records, expected) in [(saved, Ok(())), (absent, Err(ReadError::NotFound))] {
+            let initial_count = count_packets();
+            let reads = (peers.iter().cycle().zip(records)).map(async |(peer, record)| {
+                let result = peer.peer().read_record(record.id()).await;
+                assert_eq!(result.map(drop), expected);
+            });
+            futures::future::join_all(reads).await;
+            let mean_count = (count_packets() - initial_count) as f64 / records.len() as f64;
+            println!("mean_count = {mean_count}");
+            assert!(mean_count < 10.5, "mean_count = {mean_count}");
+        }
+    });
+}

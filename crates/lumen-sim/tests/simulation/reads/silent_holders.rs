@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lumen_core::AddressRange;
+use futures::future::join_all;
+use lumen_core::{AddressRange, IdPrefix};
 use lumen_net::{MAX_FRAME_BYTES, Service, Stream};
 use lumen_peer::reads::{ListQuery, ReadError, ScanRequest};
 use lumen_sim::mock_messages::create_scan_response;
@@ -186,4 +187,52 @@ fn holder_with_empty_pages_stops_no_filtered_listing() {
             "the cursor is still at address 0"
         );
     });
+}
+
+/// Lets each of 19 peers list the ring in 16 concurrent parts, after `impair_holder` for the 20th.
+/// Returns the longest duration before and after that.
+fn measure_listings(impair_holder: fn(&SimulatedPeer)) -> [Duration; 2] {
+    run_simulation(2, async |simulation| {
+        simulation.set_replication(5);
+        let mut peers = simulation.add_peers(20).await;
+        sleep(Duration::from_secs(120)).await;
+        let records = simulation.create_records(2000, 100);
+        peers[0].save_records(&records).await;
+        sleep(Duration::from_secs(10)).await;
+        peers.sort_by_key(|peer| peer.peer().get_status().slice.length());
+        let holder = peers.pop().unwrap();
+        let measure_listing = async |reader| {
+            let started_at = Instant::now();
+            let list_part = |index: u32| {
+                let query = ListQuery {
+                    cursor: IdPrefix::from_u128(u128::from(index) << 124),
+                    last_address: index << 28 | u32::MAX >> 4,
+                    ..ListQuery::new(1000)
+                };
+                list_all_pages(reader, query)
+            };
+            let parts = join_all((0..16).map(list_part)).await;
+            let count: usize = parts.iter().map(|(ids, _)| ids.len()).sum();
+            assert_eq!(count, records.len());
+            started_at.elapsed()
+        };
+        let measure_all = async || join_all(peers.iter().map(measure_listing)).await;
+        let earlier = measure_all().await;
+        impair_holder(&holder);
+        let durations = [earlier, measure_all().await].map(|it| it.into_iter().max().unwrap());
+        println!("durations = {durations:?}");
+        durations
+    })
+}
+
+#[test]
+fn silent_holder_delays_concurrent_listings_by_a_few_round_trips() {
+    let [earlier, later] = measure_listings(SimulatedPeer::suspend);
+    assert!(later < earlier + Duration::from_secs(1), "{later:?}");
+}
+
+#[test]
+fn holder_with_stalled_reads_delays_concurrent_listings_by_two_hedge_delays() {
+    let [earlier, later] = measure_listings(|peer| stall_disks(std::slice::from_ref(peer)));
+    assert!(later < earlier + Duration::from_secs(4), "{later:?}");
 }
