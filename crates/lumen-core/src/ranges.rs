@@ -1,6 +1,8 @@
 //! Set operations on lists of address ranges.
 
-use crate::{AddressRange, Chunk, ChunkState, RingMap, Slice};
+use std::cmp::Reverse;
+
+use crate::{AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap, Slice};
 
 /// Further chunks in a remote peer's list are ignored.
 pub const MAX_CHUNK_COUNT: usize = 1024;
@@ -83,6 +85,24 @@ pub fn subtract_ranges(
 pub fn merge_ranges(ranges: impl IntoIterator<Item = AddressRange>) -> Vec<AddressRange> {
     let gaps = subtract_ranges(vec![AddressRange::FULL], ranges);
     subtract_ranges(vec![AddressRange::FULL], gaps)
+}
+
+/// Those of `finished` whose subtraction from `pending` leaves at most `max_count` ranges, or no more than
+/// before. Of those that split a pending range, it prefers the longest. Both lists must be merged.
+pub fn limit_fragmentation(
+    pending: &[AddressRange],
+    finished: Vec<AddressRange>,
+    max_count: usize,
+) -> Vec<AddressRange> {
+    let (mut splitting, mut others): (Vec<_>, Vec<_>) = finished.into_iter().partition(|range| {
+        let length = RING_LENGTH.min(range.length() + 2);
+        let extended = AddressRange::new(range.start().wrapping_sub(1), length);
+        *range != AddressRange::FULL && pending.iter().any(|it| it.contains_range(extended))
+    });
+    splitting.sort_by_key(|range| Reverse(range.length()));
+    splitting.truncate(max_count.saturating_sub(pending.len()));
+    others.extend(splitting);
+    others
 }
 
 /// Splits `range` so that each part lies wholly inside or outside each of `others`.
@@ -173,6 +193,17 @@ mod tests {
         }
         let addresses = (0..200_000).map(|index| AddressRange::new(2 * index, 1));
         assert_eq!(merge_ranges(addresses).len(), 200_000);
+    }
+
+    #[test]
+    fn fragmentation_limit_omits_only_the_shortest_splitting_ranges() {
+        let pending = [AddressRange::new(0, 100), AddressRange::new(200, 100)];
+        let [prefix, short, long, bridge] =
+            [(0, 1), (10, 2), (20, 30), (99, 102)].map(|it| AddressRange::new(it.0, it.1));
+        let limit = |count| limit_fragmentation(&pending, vec![prefix, short, long, bridge], count);
+        assert_eq!(limit(1), [prefix, bridge]);
+        assert_eq!(limit(3), [prefix, bridge, long]);
+        assert_eq!(limit(4), [prefix, bridge, long, short]);
     }
 
     #[test]

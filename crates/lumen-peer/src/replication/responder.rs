@@ -16,7 +16,6 @@ use super::frame::{
     SessionResponse, SessionSummary, SketchRequest,
 };
 use super::monitor::RoundMonitor;
-use super::running_rounds::RoundRegistration;
 use super::session::{Session, SessionRole, answer_probe, create_round_input, is_low_on_space};
 use super::sketch_probe::{answer_fetch_request, answer_sketch_request};
 use crate::replication::Replication;
@@ -55,7 +54,8 @@ pub(crate) async fn handle_stream(
         (replication.running_rounds).register_round(stream.remote_id, request.range, &monitor)
     });
     let replacement = registration.as_ref().filter(|_| is_gossip);
-    let replacement = OptionFuture::from(replacement.map(RoundRegistration::wait_for_replacement));
+    let replacement =
+        OptionFuture::from(replacement.map(|it| it.wait_for_replacement(&replication.slice)));
     let result = tokio::select! {
         biased;
         // Boxing keeps a stream small while it waits for its request.

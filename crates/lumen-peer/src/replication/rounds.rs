@@ -107,7 +107,7 @@ async fn run_monitored_round(
     tokio::select! {
         biased;
         result = round => result,
-        () = registration.wait_for_replacement(), if matches!(kind, RoundKind::Gossip) => {
+        () = registration.wait_for_replacement(&replication.slice), if matches!(kind, RoundKind::Gossip) => {
             Err(Refusal::Busy.into())
         }
     }

@@ -5,12 +5,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId};
+use lumen_core::{AddressRange, ChunkState, PeerId, Slice};
 use lumen_net::FairQuota;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use super::monitor::RoundMonitor;
+use crate::slice::SliceManager;
 
 /// The long downloads of one address. More than one, so that a slow source does not idle the link.
 const MAX_DOWNLOAD_COUNT: usize = 3;
@@ -43,6 +44,7 @@ pub(super) struct RunningRounds(Mutex<Vec<RunningRoundEntry>>);
 /// Lists a round until it is dropped.
 pub(super) struct RoundRegistration<'a> {
     rounds: &'a RunningRounds,
+    range: AddressRange,
     monitor: &'a Arc<RoundMonitor>,
 }
 
@@ -60,6 +62,7 @@ impl RunningRounds {
         });
         RoundRegistration {
             rounds: self,
+            range,
             monitor,
         }
     }
@@ -76,10 +79,19 @@ impl RunningRounds {
 }
 
 impl RoundRegistration<'_> {
-    /// Returns once this round is a long download, and [`MAX_DOWNLOAD_COUNT`] later ones overlap it.
-    pub async fn wait_for_replacement(&self) {
+    /// Returns once a part of this round's range needs a catch-up, or this round is a long download and
+    /// [`MAX_DOWNLOAD_COUNT`] later ones overlap it.
+    pub async fn wait_for_replacement(&self, slice: &SliceManager) {
+        let needs_catch_up = |slice: &Slice| {
+            let mut chunks = slice.chunks().iter();
+            chunks.any(|it| it.state == ChunkState::Syncing && it.range.overlaps(self.range))
+        };
+        let mut changes = slice.watch_slice();
         while !self.is_replaced() {
-            sleep(MIN_DOWNLOAD_DURATION).await;
+            let reset = changes.wait_for(needs_catch_up);
+            if timeout(MIN_DOWNLOAD_DURATION, reset).await.is_ok() {
+                return;
+            }
         }
     }
 

@@ -1,7 +1,11 @@
 //! The state of each address of the slice, and since when it has had it. It performs no I/O.
 
-use lumen_core::ranges::merge_ranges;
+use lumen_core::ranges::{limit_fragmentation, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, Chunk, ChunkState, RingMap, Slice};
+
+/// Promotions split the ranges below a state into at most this many. Records that cannot be stored yet
+/// would otherwise cause a chunk each, and neighbors refuse a peer record with over 256.
+const MAX_UNPROMOTED_RANGE_COUNT: usize = 32;
 
 /// The sequence number of a change. A result counts only if its work began after every change that
 /// could invalidate it, so nothing depends on the order in which results arrive.
@@ -134,13 +138,24 @@ impl ChunkTable {
         });
     }
 
-    /// Raises `range` to `state`, except where it was reset after `started_at`.
-    pub fn promote_range(
+    /// Raises `ranges` to `state`, except where they were reset after `started_at`, and except those
+    /// that would exceed [`MAX_UNPROMOTED_RANGE_COUNT`].
+    pub fn promote_ranges(
         &mut self,
-        range: AddressRange,
+        ranges: impl IntoIterator<Item = AddressRange>,
         started_at: SliceVersion,
         state: ChunkState,
     ) {
+        let chunks = self.iter_chunks(ChunkEntry::get_reported_state);
+        let promoted = chunks.filter_map(|chunk| (chunk.state >= state).then_some(chunk.range));
+        let pending = subtract_ranges(vec![self.range], promoted);
+        for range in limit_fragmentation(&pending, merge_ranges(ranges), MAX_UNPROMOTED_RANGE_COUNT)
+        {
+            self.promote_range(range, started_at, state);
+        }
+    }
+
+    fn promote_range(&mut self, range: AddressRange, started_at: SliceVersion, state: ChunkState) {
         let version = self.advance_version();
         self.entries.update_range(range, |entry| {
             if entry.reset_at <= started_at {

@@ -179,9 +179,7 @@ impl SliceManager {
         chunk_state: ChunkState,
     ) {
         let mut state = self.lock_state();
-        for range in ranges {
-            (state.table).promote_range(range, version, chunk_state);
-        }
+        (state.table).promote_ranges(ranges, version, chunk_state);
         let (slice, position) = (state.table.build_slice(), self.get_position());
         let PersistedState {
             sizing,
@@ -213,6 +211,16 @@ impl SliceManager {
             state.table.mark_as_lagging(range);
         }
         self.publish_slice(&mut state);
+    }
+
+    /// Reports that `range` lacks many records. Its lagging parts return to `Syncing`, so that catch-up
+    /// transfers them as after a restart. Returns whether it had any.
+    pub fn report_backlog(&self, range: AddressRange) -> bool {
+        let mut state = self.lock_state();
+        let ranges = subtract_ranges(state.table.list_lagging_ranges(), [range.complement()]);
+        (ranges.iter()).for_each(|range| state.table.reset_range(*range));
+        self.publish_slice(&mut state);
+        !ranges.is_empty()
     }
 
     /// Returns the chunks in which the store lost records to `Syncing`.

@@ -838,3 +838,56 @@ fn transfer_waits_if_the_dial_to_every_source_is_late() {
         assert!(status.sync.discovery_bytes < 20_000, "{:?}", status.sync);
     });
 }
+
+/// Signs records that exceed the timestamp limit for the next minute.
+fn create_future_records(simulation: &Simulation, record_count: u32) -> Vec<VerifiedRecord> {
+    let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_mins(6));
+    let key = simulation.create_key();
+    let sign = |index: u32| VerifiedRecord::sign(&key, timestamp, &index.to_le_bytes()).unwrap();
+    (0..record_count).map(sign).collect()
+}
+
+#[test]
+fn many_records_beyond_the_timestamp_limit_leave_few_chunks() {
+    run_simulation(25, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.missing = create_future_records(&fixture.simulation, 300);
+        append_records(&fixture.sources, &fixture.missing);
+        let peer = fixture.returning.start().await;
+        for _ in 0..50 {
+            sleep(Duration::from_secs(1)).await;
+            let chunk_count = peer.get_status().chunks.len();
+            assert!(chunk_count <= 70, "chunk_count = {chunk_count}");
+        }
+        assert_eq!(peer.get_status().state, ChunkState::Partial);
+        fixture.wait_until_complete().await;
+    });
+}
+
+#[test]
+fn catch_up_after_a_heal_downloads_little_more_than_the_records() {
+    const RECORD_COUNT: usize = 20_000;
+    const PAYLOAD_BYTES: usize = 20;
+    run_simulation(26, async |simulation| {
+        let majority = simulation.add_peers(6).await;
+        let minority = simulation
+            .add_configured_peers(3, |it| it.limits.download_bytes_per_second = Some(50_000))
+            .await;
+        wait_for_voters(&simulation, 9).await;
+        let network = simulation.network();
+        network.partition_machines(minority.iter().map(|it| it.machine()), Direction::Both);
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(RECORD_COUNT, PAYLOAD_BYTES);
+        append_records(&majority, &records);
+        let list_statuses = || minority.iter().map(|it| it.peer().get_status());
+        let count_bytes = || list_statuses().map(|it| it.bytes_received).sum::<u64>();
+        let initial_bytes = count_bytes();
+        network.heal_partitions();
+        let has_records = || list_statuses().all(|it| it.record_count == RECORD_COUNT as u64);
+        (simulation.wait_until("the records arrive", Duration::from_mins(10), has_records)).await;
+        let record_bytes =
+            minority.len() * encode_batch(records[..1000].iter().map(|it| &**it)).len() * 20;
+        let ratio = (count_bytes() - initial_bytes) as f64 / record_bytes as f64;
+        assert!(ratio < 1.3, "ratio = {ratio}");
+    });
+}

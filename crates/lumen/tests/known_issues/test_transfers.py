@@ -53,7 +53,6 @@ def test_peer_catches_up_on_records_that_are_briefly_in_the_future(
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-@expect_failure("up to 7 holders each offer the ID of every missing record")
 def test_catch_up_after_a_partition_downloads_little_more_than_the_records(
     cluster: Cluster, namespace: Namespace, is_control: bool
 ) -> None:
@@ -95,7 +94,6 @@ def test_catch_up_after_a_partition_downloads_little_more_than_the_records(
 
 
 @pytest.mark.slow
-@expect_failure("a handoff moves one record per pass from an address with over 16,384")
 def test_leave_hands_off_a_crowded_address(cluster: Cluster, is_control: bool) -> None:
     """17,000 retractions have one target, and so one address. In the control, each has its own."""
     author, *_, leaving_peer = cluster.add_peers(6)
@@ -118,7 +116,6 @@ def test_leave_hands_off_a_crowded_address(cluster: Cluster, is_control: bool) -
 
 
 @pytest.mark.slow
-@expect_failure("a listing asks one holder per step, and the next only after the hedge delay")
 def test_silent_holder_does_not_delay_exports(cluster: Cluster, is_control: bool) -> None:
     """One of 20 peers is suspended, and each of the others exports the ring."""
     cluster.add_peer("--replication=5")

@@ -18,17 +18,19 @@ use lumen_core::{AddressRange, ChunkState, PeerId};
 use lumen_net::{Priority, Task};
 use lumen_quorum::{Ballot, KnownHistories, MAX_VOTER_COUNT, Rule, Tally};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::sources::{MAX_SOURCE_COUNT, is_major_source};
 use super::transfer::FinishedUnit;
 use crate::membership::PeerRecord;
 use crate::replication::frame::Purpose;
+use crate::replication::session::is_low_on_space;
 use crate::replication::sketch_probe::VoterSketch;
 use crate::replication::timing::CatchUpActivity;
 use crate::replication::voting_rounds::{VotingRound, run_spread_round};
 use crate::replication::{Replication, SyncError};
-use crate::slice::SliceVersion;
+use crate::slice::{ROOM_SHORTAGE_DURATION, SliceVersion};
 
 /// The longest wait for the histories of other holders, if the stored voters seem to be a quorum, and
 /// if they do not.
@@ -36,6 +38,9 @@ const FIRST_HISTORY_TIMEOUT: Duration = Duration::from_millis(200);
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The order of two holders that started within this time does not predict which one is a voter.
 const MIN_SENIORITY_DIFFERENCE: Duration = Duration::from_mins(15);
+/// A lagging range that lacks this many records gets a transfer. Each concurrent collect and gossip round
+/// would offer all of their IDs.
+const MIN_BACKLOG_RECORD_COUNT: usize = 1000;
 
 pub(super) struct QuorumCheck {
     pub replication: Arc<Replication>,
@@ -44,6 +49,8 @@ pub(super) struct QuorumCheck {
     /// From before the first request of the check.
     pub version: SliceVersion,
     pub ranges: Vec<AddressRange>,
+    /// Ends the check, because its ranges need a transfer first.
+    pub backlog_found: Notify,
 }
 
 type StampSender = mpsc::UnboundedSender<(PeerId, Ballot)>;
@@ -65,6 +72,7 @@ impl QuorumCheck {
         tokio::select! {
             biased;
             () = measure_time => {}
+            () = self.backlog_found.notified() => {}
             () = self.collect_votes() => {}
         }
     }
@@ -165,18 +173,24 @@ impl QuorumCheck {
         if !unspread_ranges.is_empty() {
             Box::pin(self.spread_records(&unspread_ranges)).await;
             report_progress(&tally);
-            slice.report_catch_up(unspread_ranges, self.version, ChunkState::Partial);
         }
-        if undecided_ranges.is_empty() {
-            return;
+        if !undecided_ranges.is_empty() {
+            let asked_ids = asked_ids.lock().clone();
+            Box::pin(self.collect_from_other_holders(&tally, &asked_ids)).await;
         }
+        slice.report_catch_up(self.ranges.clone(), self.version, ChunkState::Partial);
+    }
+
+    /// Fetches the records of the holders outside `asked_ids` where `tally` has no quorum.
+    async fn collect_from_other_holders(&self, tally: &Tally, asked_ids: &BTreeSet<PeerId>) {
+        let (slice, undecided_ranges) = (&self.replication.slice, tally.list_undecided_ranges());
         // Gossip serves the ranges that are `Partial` already.
         let chunks = clip_chunks(slice.get_slice().chunks(), &undecided_ranges);
         let new_chunks = chunks.iter().filter(|it| it.state == ChunkState::Syncing);
         let new_ranges = merge_ranges(new_chunks.map(|chunk| chunk.range));
         let neighborhood = self.replication.services.membership.get_neighborhood();
         let mut holders = neighborhood.neighbors.clone();
-        holders.retain(|peer| !asked_ids.lock().contains(&peer.peer_id()));
+        holders.retain(|peer| !asked_ids.contains(&peer.peer_id()));
         let fetch_records = async |peer: Arc<PeerRecord>| {
             let held_range = peer.slice.range();
             let ranges = Vec::from_iter(new_ranges.iter().flat_map(|it| it.intersect(held_range)));
@@ -192,7 +206,6 @@ impl QuorumCheck {
         futures::stream::iter(holders)
             .for_each_concurrent(MAX_SOURCE_COUNT, fetch_records)
             .await;
-        slice.report_catch_up(undecided_ranges, self.version, ChunkState::Partial);
     }
 
     /// Gives the own records in `ranges` to a quorum of the voters, which would otherwise deny those that
@@ -206,6 +219,17 @@ impl QuorumCheck {
         };
         voting.collect_votes(&mut tally, ask).await;
         voting.update_state(|state| state.finish_spread(&tally));
+    }
+
+    /// Whether `sketch` has shown a backlog in `range`, so that the slice has reset a lagging range. A
+    /// store without room stays lagging, because it must confirm handoffs.
+    fn detect_backlog(&self, range: AddressRange, sketch: &VoterSketch) -> bool {
+        let (replication, slice) = (&self.replication, &self.replication.slice);
+        let own_count = replication.services.store.get_index().count_range(range);
+        sketch.record_count() >= own_count + MIN_BACKLOG_RECORD_COUNT
+            && !is_low_on_space(replication)
+            && !slice.has_room_shortage(ROOM_SHORTAGE_DURATION)
+            && slice.report_backlog(range)
     }
 
     /// Runs one round, because a ballot cannot be joined from several. It uses `speculative_sketch` if
@@ -240,6 +264,10 @@ impl QuorumCheck {
                 None => round.request_sketch(Some(known_histories.clone())).await,
             };
             match response {
+                Ok(sketch) if self.detect_backlog(range, &sketch) => {
+                    self.backlog_found.notify_one();
+                    return std::future::pending().await;
+                }
                 Ok(sketch) => {
                     drop(stamp_sender.unbounded_send((peer.peer_id(), sketch.ballot.clone())));
                     round.early_sketch = Some(sketch);

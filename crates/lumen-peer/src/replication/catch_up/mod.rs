@@ -160,6 +160,7 @@ impl CatchUp {
             transfer: transfer.shared(),
             version,
             ranges,
+            backlog_found: Default::default(),
         };
         let task = self.replication.services.executor().spawn_task(async move {
             check.run_check().await;

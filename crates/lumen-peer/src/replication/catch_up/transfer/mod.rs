@@ -134,6 +134,7 @@ impl Transfer<'_> {
             // The slice can change between the two reads, and its length sets the size of a unit.
             let transfers = list_due_ranges(self.replication, self.excluded_ranges);
             // After a heal, all holders would dial their sources at once, for what the check fetches too.
+            // The check resets a range in which it finds a backlog.
             let transfers =
                 subtract_ranges(transfers, self.replication.slice.list_lagging_ranges());
             let incomplete = Vec::from_iter(
