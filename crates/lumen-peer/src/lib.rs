@@ -11,6 +11,7 @@ mod error;
 mod holder_selection;
 mod identity;
 mod ingest;
+mod neighborhood_changes;
 mod network_binding;
 mod peer;
 mod placement;

@@ -1,6 +1,7 @@
 //! Whether this peer and its neighbors can be contacted, for the status.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use lumen_core::Problem;
 use lumen_net::Reachability;
@@ -70,14 +71,12 @@ pub(crate) fn inspect_reachability(services: &Services) -> (ReachabilityStatus, 
             .count(),
     };
     let iter_listed = || neighborhood.neighbors.iter().chain([&own_record]);
-    let listed_machine_ids = BTreeSet::from_iter(iter_listed().map(|peer| &peer.machine_id));
-    let reachable_machine_ids = BTreeSet::from_iter(
-        (reachable.into_iter().chain([&own_record])).map(|peer| &peer.machine_id),
-    );
+    let reachable_machine_count =
+        count_required_machines(reachable.into_iter().chain([&own_record]));
     let counts = NeighborCounts {
         unsuspected_count: neighborhood.neighbors.len() - neighborhood.suspected_ids.len(),
-        lacks_reachable_quorum: (reachable_machine_ids.len() + 1..=listed_machine_ids.len())
-            .contains(&REQUIRED_MACHINE_COUNT),
+        lacks_reachable_quorum: reachable_machine_count < REQUIRED_MACHINE_COUNT
+            && count_required_machines(iter_listed()) == REQUIRED_MACHINE_COUNT,
         has_relay: iter_listed().any(|peer| !peer.address.relay_urls.is_empty()),
     };
     let problem = match neighborhood.neighbors.is_empty() {
@@ -86,6 +85,15 @@ pub(crate) fn inspect_reachability(services: &Services) -> (ReachabilityStatus, 
         false => find_problem(&status, &counts),
     };
     (status, Vec::from_iter(problem))
+}
+
+/// The number of machines of `peers`, but at most [`REQUIRED_MACHINE_COUNT`].
+pub(crate) fn count_required_machines<'a>(
+    peers: impl Iterator<Item = &'a Arc<PeerRecord>>,
+) -> usize {
+    let mut machine_ids = BTreeSet::new();
+    let first_peers = peers.filter(|peer| machine_ids.insert(&peer.machine_id));
+    first_peers.take(REQUIRED_MACHINE_COUNT).count()
 }
 
 fn has_introducer(peer: &PeerRecord) -> bool {

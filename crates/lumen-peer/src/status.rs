@@ -9,6 +9,7 @@ use lumen_store::StoreStatistics;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::REQUIRED_MACHINE_COUNT;
+use crate::reachability::{count_required_machines, inspect_reachability};
 use crate::repair::RepairStatus;
 use crate::replication::ReplicationStatus;
 use crate::services::Services;
@@ -96,7 +97,7 @@ pub(crate) fn get_status(
     let store = services.store.get_statistics();
     let traffic = services.network.transport().get_traffic();
     let network_time = services.membership.get_network_time();
-    let (reachability, reachability_problems) = crate::reachability::inspect_reachability(services);
+    let (reachability, reachability_problems) = inspect_reachability(services);
     let mut status = PeerStatus {
         peer_id: services.identity.peer_key.peer_id(),
         machine_id: services.config.machine_id.clone(),
@@ -166,14 +167,8 @@ fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut report = |code: &str, message: String| problems.push(Problem::new(code, message));
     let neighborhood = services.membership.get_neighborhood();
-    let machine_ids = neighborhood
-        .neighbors
-        .iter()
-        .map(|neighbor| &neighbor.machine_id);
-    let machine_count = machine_ids
-        .chain([&status.machine_id])
-        .collect::<std::collections::BTreeSet<_>>()
-        .len();
+    let own_record = services.membership.get_own_record();
+    let machine_count = count_required_machines(neighborhood.neighbors.iter().chain([&own_record]));
     if status.is_paused {
         report(
             "paused",

@@ -18,7 +18,7 @@ pub use lengths::{
 pub(crate) use lengths::{align_outward, compute_covering_length, measure_length_through};
 pub use sizer::{Sizer, SizingInput};
 pub use snapshot::NeighborhoodSnapshot;
-pub(crate) use snapshot::{compute_holder_rank, exceeds_quota};
+pub(crate) use snapshot::{compute_holder_rank, exceeds_quota, may_need_relief};
 
 /// The other machines that must be complete before a range is withdrawn or a replica is deleted.
 pub const HANDOFF_MACHINE_COUNT: usize = 4;

@@ -72,6 +72,8 @@ pub struct SliceTarget {
     pub essential_length: u64,
     /// Whether it grows further once a short delay or the grace period has passed.
     pub is_growth_pending: bool,
+    /// Whether the present length suffices, whatever the peers outside the slice do.
+    pub is_sufficient: bool,
 }
 
 /// The result of [`NeighborhoodSnapshot::find_shortfall`].
@@ -165,6 +167,7 @@ impl NeighborhoodSnapshot<'_> {
             voting_length: target_length.min(MAX_VOTING_LENGTH_FACTOR * required_length),
             essential_length: writable_length,
             is_growth_pending: shortfall.is_undecided || repair_length > target_length,
+            is_sufficient: required_length <= length && required_length < self.get_known_length(),
         }
     }
 
@@ -399,15 +402,7 @@ impl NeighborhoodSnapshot<'_> {
     /// The length that covers the end of each full, farther neighbor's slice that lacks holders to be
     /// withdrawn, or 0. It may exceed `max_slice_length`, but adds at most `room_length` addresses.
     pub fn compute_relief_length(&self, room_length: u64) -> u64 {
-        // A peer advertises no allowance while a few bytes remain, so its slice length must tell too.
-        let is_full = |peer: &&PeerRecord| {
-            let max_range =
-                get_max_range(peer.position(), compute_relief_limit(peer.max_slice_length));
-            peer.allowance_bytes.is_some()
-                || peer.max_slice_length > 0 && !max_range.contains_range(peer.slice.range())
-        };
-        let full_peers =
-            (self.iter_other_peers().filter(is_full)).filter(|peer| !peer.slice.range().is_empty());
+        let full_peers = self.iter_other_peers().filter(|peer| may_need_relief(peer));
         let lengths = full_peers.filter_map(|peer| {
             let address = peer.slice.range().end().wrapping_sub(1);
             let distance = address.wrapping_sub(self.position);
@@ -557,6 +552,15 @@ pub(crate) fn compute_holder_rank(
 /// Whether a slice of `slice_length` addresses is too long for its quota, by more than rounding adds.
 pub(crate) fn exceeds_quota(slice_length: u64, max_slice_length: u64) -> bool {
     slice_length > compute_relief_limit(max_slice_length)
+}
+
+/// Whether `peer` has a slice and is full. It advertises no allowance while a few bytes remain, so its
+/// slice length must tell too.
+pub(crate) fn may_need_relief(peer: &PeerRecord) -> bool {
+    let max_range = get_max_range(peer.position(), compute_relief_limit(peer.max_slice_length));
+    !peer.slice.range().is_empty()
+        && (peer.allowance_bytes.is_some()
+            || peer.max_slice_length > 0 && !max_range.contains_range(peer.slice.range()))
 }
 
 /// The longest slice that the quota of a peer at `position` allows.

@@ -49,7 +49,7 @@ pub(crate) struct Reconfiguration {
     planner: Mutex<Planner>,
     /// Wakes the proposer after a ping with a new result.
     reachability_changed: Notify,
-    /// Wakes the pings.
+    /// Wakes the pings after a plan with a failed voter, and after the next.
     plan_finished: Notify,
     recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryStepResponse>>,
     /// The proposals of the recoveries that have failed.

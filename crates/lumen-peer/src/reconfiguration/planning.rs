@@ -86,6 +86,8 @@ pub(super) struct ReconfigurationPlan {
     pub replan_at: Option<Instant>,
     /// Whether the voters need no change, whatever the other neighbors do.
     pub is_settled: bool,
+    /// False only if no voter of the ledger is offline or silent.
+    pub has_failed_voter: bool,
 }
 
 /// The ranges of a ledger that a plan can omit.
@@ -242,6 +244,9 @@ impl Planner {
             changes,
             replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
             is_settled,
+            has_failed_voter: !(self.offline_times.is_empty()
+                && self.exclusion_times.is_empty()
+                && absent_ids.is_empty()),
         }
     }
 

@@ -93,7 +93,8 @@ impl Reconfiguration {
                 continue;
             }
             let voter_ids = changes.iter().flat_map(|it| &it.voters).map(|it| it.0);
-            for peer_id in voter_ids.filter(|peer_id| !probe.has_reply(*peer_id)) {
+            let load = self.services.network.load();
+            for peer_id in voter_ids.filter(|id| !probe.has_reply(*id) && !load.is_peer_busy(id)) {
                 self.planner.lock().exclude_peer(peer_id);
             }
             // It is the same in all ranges, and differs after a return on a disk image.

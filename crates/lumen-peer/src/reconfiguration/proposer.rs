@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_net::align_deadline;
+use lumen_net::{RetryClass, align_deadline};
+use lumen_quorum::MAX_VOTER_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -51,7 +52,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
     } = &*reconfiguration;
     let mut watcher = VoterWatcher::new(&services.voting);
     let mut slice_changes = slice.watch_slice();
-    let mut failure_count = 0;
+    let (mut failure_count, mut had_failed_voter) = (0, false);
     loop {
         let margin = get_saturation_margin(services);
         // Until the founder has other voters, no write is saved and its failure ends the quorum.
@@ -70,7 +71,10 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
             planner.plan_changes(&view, &ledger, &slice, margin, lacks_room)
         });
         let plan = plan.unwrap_or_default();
-        reconfiguration.plan_finished.notify_one();
+        if std::mem::replace(&mut had_failed_voter, plan.has_failed_voter) || plan.has_failed_voter
+        {
+            reconfiguration.plan_finished.notify_one();
+        }
         if plan.changes.is_empty() {
             let replan_at = (plan.replan_at)
                 .unwrap_or_else(|| align_deadline(Instant::now() + MAX_IDLE_DURATION));
@@ -86,6 +90,13 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         } else {
             sleep(MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))).await;
             failure_count = failure_count.wrapping_add(1);
+            if !plan.changes.iter().any(|change| change.is_endangered) {
+                (services
+                    .network
+                    .load()
+                    .wait_for_retry(RetryClass::Foreground, MAX_VOTER_COUNT))
+                .await;
+            }
         }
     }
 }

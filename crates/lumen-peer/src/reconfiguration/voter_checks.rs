@@ -90,7 +90,7 @@ pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
             }
             reconfiguration.plan_finished.notified().await;
         }
-        let next_check_at = Instant::now() + CHECK_INTERVAL;
+        let sent_at = Instant::now();
         if let Some(view) = services.voting.get_view().filter(|it| !it.is_saturated) {
             let ledger = services.voting.get_ledger();
             let mut peer_ids = checks.select_peers(&planner.lock(), &view, &ledger);
@@ -100,13 +100,16 @@ pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
                 timeout(CHECK_INTERVAL, ping)
             });
             for (peer_id, result) in peer_ids.iter().zip(join_all(pings).await) {
-                if planner.lock().record_ping(*peer_id, result == Ok(true)) {
+                let is_answered = result == Ok(true);
+                if (is_answered || !services.voting.is_peer_delayed(peer_id, sent_at))
+                    && planner.lock().record_ping(*peer_id, is_answered)
+                {
                     reconfiguration.reachability_changed.notify_one();
                 }
             }
         }
         if checks.is_running() {
-            sleep_until(next_check_at).await;
+            sleep_until(sent_at + CHECK_INTERVAL).await;
         }
     }
 }

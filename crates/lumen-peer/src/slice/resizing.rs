@@ -15,8 +15,10 @@ use super::SliceManager;
 use super::manager::SliceState;
 use super::protocol::request_density;
 use crate::membership::{Neighborhood, PeerRecord};
+use crate::neighborhood_changes::has_relevant_change;
 use crate::placement::{
-    NeighborhoodSnapshot, compute_covering_length, compute_max_slice_length, round_outward,
+    NeighborhoodSnapshot, compute_covering_length, compute_max_slice_length, may_need_relief,
+    round_outward,
 };
 
 /// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
@@ -40,6 +42,16 @@ const DENSITY_SOURCE_COUNT: usize = 3;
 /// Exceeds the intervals at which catch-up and gossip offer a missing record again.
 pub(crate) const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
 
+/// What a sizing leaves to do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SizingState {
+    /// The slice is waiting to grow or to shrink.
+    Unsettled,
+    Settled,
+    /// Like `Settled`, and only the peers within this range or full ones can soon change that.
+    Sufficient(AddressRange),
+}
+
 pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     let mut neighborhood_changes = slice.services.membership.watch_neighborhood();
     let mut history_changes = slice.services.voting.watch_changes();
@@ -48,6 +60,7 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
         update_max_slice_length(&slice);
         let neighborhood = slice.services.membership.get_neighborhood();
         let (mut interval, mut next_resize_at) = (SETTLED_RESIZE_INTERVAL, Instant::now());
+        let mut sizing_state = SizingState::Unsettled;
         if neighborhood.is_known {
             if resized_at.is_none() {
                 slice.lock_state().max_length_reduced_at = Instant::now();
@@ -55,7 +68,8 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
             let elapsed = resized_at
                 .replace(Instant::now())
                 .map_or(Duration::ZERO, |time| time.elapsed());
-            let is_settled = resize_slice(&slice, &neighborhood, elapsed);
+            sizing_state = resize_slice(&slice, &neighborhood, elapsed);
+            let is_settled = sizing_state != SizingState::Unsettled;
             if !is_settled {
                 interval = UPDATE_INTERVAL;
             }
@@ -71,14 +85,19 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
         } else {
             resized_at = None;
         }
+        let is_relevant = |current: &Arc<Neighborhood>| match sizing_state {
+            SizingState::Sufficient(range) => has_relevant_change(&neighborhood, current, |peer| {
+                range.contains(peer.position()) || may_need_relief(peer)
+            }),
+            _ => !Arc::ptr_eq(&neighborhood, current),
+        };
         tokio::select! {
             biased;
-            _ = neighborhood_changes.changed() => {}
+            _ = neighborhood_changes.wait_for(is_relevant) => {}
             _ = history_changes.changed() => {}
             () = sleep_until_tick(interval) => {}
         }
         sleep_until(next_resize_at).await;
-        neighborhood_changes.mark_unchanged();
         history_changes.mark_unchanged();
     }
 }
@@ -293,8 +312,11 @@ fn end_catch_up_deadlock(
     }
 }
 
-/// Returns whether the slice is settled: neither waiting to grow nor to shrink.
-fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
+fn resize_slice(
+    slice: &SliceManager,
+    neighborhood: &Neighborhood,
+    elapsed: Duration,
+) -> SizingState {
     let state = &mut *slice.lock_state();
     if state.persisted.is_lone_founder && !neighborhood.neighbors.is_empty() {
         state.persisted.is_lone_founder = false;
@@ -304,7 +326,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     if state.max_slice_length == 0 && !state.is_leaving {
         // A failed disk cannot store a withdrawal, and readers find its replicas by the slice.
         slice.publish_slice(state);
-        return false;
+        return SizingState::Unsettled;
     }
     let sizing = &mut state.persisted.sizing;
     let snapshot = NeighborhoodSnapshot {
@@ -355,7 +377,13 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
         state.postponed_ranges.push(due_range.complement());
     }
     slice.publish_slice(state);
-    state.persisted.sizing.length == target.length && !target.is_growth_pending
+    if state.persisted.sizing.length != target.length || target.is_growth_pending {
+        SizingState::Unsettled
+    } else if target.is_sufficient && state.withdrawal_due_at.is_none() && has_all_records(state) {
+        SizingState::Sufficient(state.table.range())
+    } else {
+        SizingState::Settled
+    }
 }
 
 /// The length and the range that the slice can have now, on its way to `target_length`, and the range

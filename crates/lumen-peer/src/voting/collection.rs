@@ -8,12 +8,14 @@ use std::time::Duration;
 use futures::future::{BoxFuture, FusedFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
-use lumen_core::ranges::RangeSet;
+use lumen_core::ranges::{RangeSet, iter_complete_ranges};
 use lumen_core::{Address, AddressRange, PeerId};
+use lumen_net::RetryClass;
 use lumen_quorum::{Ballot, KnownHistories, Tally};
 use tokio::time::{Instant, sleep};
 
 use super::Voting;
+use super::exchange::take_sources;
 use crate::membership::{Freshness, PeerRecord};
 use crate::timeouts::compute_saturation_margin;
 
@@ -21,7 +23,8 @@ use crate::timeouts::compute_saturation_margin;
 const MAX_REQUEST_COUNT: u32 = 4;
 /// The delay before a voter's third request; it doubles for the fourth.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// After this time without a quorum, every holder is asked for a newer history.
+/// After this time without a quorum, a few holders are asked for a newer history. Each silent one
+/// is replaced after the same time.
 const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 /// A voter that the look-up of the holders lacks is usually offline, and the others usually suffice.
 const VOTER_SEARCH_DELAY: Duration = Duration::from_millis(300);
@@ -29,10 +32,16 @@ const VOTER_SEARCH_DELAY: Duration = Duration::from_millis(300);
 enum CollectionEvent {
     /// The number of the request and its result, which is `None` if the voter is offline or has failed.
     Voted(PeerId, u32, Option<Ballot>),
-    /// The holders to ask for their histories, and whether those are all holders.
-    HoldersFound(Vec<Arc<PeerRecord>>, bool),
-    /// A holder's stamps without votes.
-    StampsReceived(PeerId, Option<Ballot>),
+    /// The first holders to ask for the voters.
+    SourcesFound(Vec<Arc<PeerRecord>>),
+    /// All holders of the undecided ranges, unless the look-up has failed.
+    HoldersFound(Option<Vec<Arc<PeerRecord>>>),
+    /// A peer's stamps without votes, and its slice if it was asked as a holder.
+    StampsReceived(PeerId, AddressRange, Option<Ballot>),
+    /// The running requests are late.
+    FallbackDue,
+    /// No request is running.
+    RequestsEnded,
 }
 
 impl Voting {
@@ -42,7 +51,8 @@ impl Voting {
     ///
     /// `ask` does the work on the given ranges, and returns `None` if it has failed. A voter whose stamp
     /// is behind is sent the histories and asked again. If the known voters do not suffice, the other
-    /// holders are asked for their histories, but not for work.
+    /// holders are asked for their histories, but not for work: a few while requests are running, and
+    /// all before it gives up. Those requests wait for the retry budget.
     pub async fn collect_votes<Work: Future<Output = Option<Ballot>> + Send>(
         self: &Arc<Self>,
         tally: &mut Tally,
@@ -69,6 +79,8 @@ impl Voting {
         let mut asked_ranges = BTreeMap::<PeerId, RangeSet>::new();
         // The holders that have been asked for their stamps.
         let mut stamp_source_ids = BTreeSet::new();
+        // The others, in the order of the fallback, and the ranges of those that have answered.
+        let (mut unasked_holders, mut answered_ranges) = (Vec::new(), Vec::new());
         let mut all_holder_ids: Option<Vec<PeerId>> = None;
         let mut has_fallback_started = false;
         let fallback_delay = FALLBACK_DELAY + compute_saturation_margin(&self.network);
@@ -76,11 +88,7 @@ impl Voting {
         let (mut early_stamps, mut start) = (pin!(early_stamps.fuse()), pin!(start.fuse()));
         if tally.lacks_voters() {
             let search = self.find_history_sources(tally.list_undecided_ranges());
-            running.push(
-                search
-                    .map(|it| CollectionEvent::HoldersFound(it, false))
-                    .boxed(),
-            );
+            running.push(search.map(CollectionEvent::SourcesFound).boxed());
         }
         while !tally.is_decided() {
             // Listing the voters of a slice takes a millisecond, so ballots that arrive together share that.
@@ -116,9 +124,10 @@ impl Voting {
                     running_ids.insert(peer_id);
                 }
             }
+            let is_timer_needed = !has_fallback_started || !unasked_holders.is_empty();
             let event = tokio::select! {
                 biased;
-                Some(event) = ready(ready_event) => Some(event),
+                Some(event) = ready(ready_event) => event,
                 () = &mut start, if !start.is_terminated() => {
                     fallback_timer.as_mut().reset(Instant::now() + fallback_delay);
                     continue;
@@ -126,53 +135,90 @@ impl Voting {
                 Some((peer_id, mut ballot)) = early_stamps.next() => {
                     ballot.withhold_votes([AddressRange::FULL]);
                     stamped_ids.insert(peer_id);
-                    Some(CollectionEvent::StampsReceived(peer_id, Some(ballot)))
+                    CollectionEvent::StampsReceived(peer_id, AddressRange::EMPTY, Some(ballot))
                 }
-                event = running.next() => event,
-                () = &mut fallback_timer, if !has_fallback_started && start.is_terminated() => None,
+                event = running.next() => event.unwrap_or(CollectionEvent::RequestsEnded),
+                () = &mut fallback_timer, if is_timer_needed && start.is_terminated() => CollectionEvent::FallbackDue,
             };
             let undecided_ranges = tally.list_undecided_ranges();
+            let (mut sources, mut retry_class) = (Vec::new(), Some(RetryClass::Foreground));
             match event {
-                None if has_fallback_started => return false,
-                None => {
+                CollectionEvent::FallbackDue | CollectionEvent::RequestsEnded
+                    if !has_fallback_started =>
+                {
                     has_fallback_started = true;
-                    let ranges = tally.list_undecided_ranges();
+                    let ranges = undecided_ranges.clone();
                     let search = async move {
                         let holders = self.list_holders(&ranges, Freshness::Fresh).await;
-                        let is_whole = holders.is_ok();
-                        CollectionEvent::HoldersFound(holders.unwrap_or_default(), is_whole)
+                        CollectionEvent::HoldersFound(holders.ok())
                     };
                     running.push(search.boxed());
                 }
-                Some(CollectionEvent::HoldersFound(holders, is_whole)) => {
-                    if is_whole {
-                        all_holder_ids = Some(holders.iter().map(|it| it.peer_id()).collect());
-                    }
-                    for holder in holders {
-                        let peer_id = holder.peer_id();
-                        // A voter's ballot covers only the ranges in which it was taken for a voter.
-                        if stamp_source_ids.insert(peer_id) {
-                            let stamps = self.request_stamps(holder, tally);
-                            let to_event = move |it| CollectionEvent::StampsReceived(peer_id, it);
-                            running.push(stamps.map(to_event).boxed());
-                        }
+                CollectionEvent::RequestsEnded if unasked_holders.is_empty() => return false,
+                CollectionEvent::RequestsEnded => {
+                    sources = std::mem::take(&mut unasked_holders);
+                }
+                CollectionEvent::FallbackDue => {
+                    sources =
+                        take_sources(&mut unasked_holders, &undecided_ranges, &answered_ranges);
+                    fallback_timer
+                        .as_mut()
+                        .reset(Instant::now() + fallback_delay);
+                }
+                CollectionEvent::SourcesFound(holders) => (sources, retry_class) = (holders, None),
+                CollectionEvent::HoldersFound(None) => {}
+                CollectionEvent::HoldersFound(Some(mut holders)) => {
+                    all_holder_ids = Some(holders.iter().map(|it| it.peer_id()).collect());
+                    // The founder's sole vote counts only after the answers of all holders.
+                    if tally.lacks_voters() {
+                        (sources, retry_class) = (holders, None);
+                    } else {
+                        let is_source = |it: &&Arc<PeerRecord>| {
+                            it.peer_id() != self.own_id && tally.has_ballot(it.peer_id())
+                        };
+                        let chunks = holders.iter().filter(is_source).map(|it| it.slice.chunks());
+                        answered_ranges = chunks.flat_map(iter_complete_ranges).collect();
+                        holders.retain(|it| !stamp_source_ids.contains(&it.peer_id()));
+                        self.rank_sources(&mut holders);
+                        holders.sort_by_key(|it| {
+                            it.peer_id() == self.own_id
+                                || request_counts.contains_key(&it.peer_id())
+                        });
+                        unasked_holders = holders;
+                        fallback_timer.as_mut().reset(Instant::now());
                     }
                 }
-                Some(CollectionEvent::Voted(peer_id, _, None)) => {
+                CollectionEvent::Voted(peer_id, _, None) => {
                     request_counts.insert(peer_id, MAX_REQUEST_COUNT);
                 }
-                Some(CollectionEvent::Voted(peer_id, count, Some(ballot))) => {
+                CollectionEvent::Voted(peer_id, count, Some(ballot)) => {
                     if count == request_counts[&peer_id] {
                         running_ids.remove(&peer_id);
                     }
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
                 }
-                Some(CollectionEvent::StampsReceived(peer_id, Some(ballot))) => {
+                CollectionEvent::StampsReceived(peer_id, slice_range, Some(ballot)) => {
+                    answered_ranges.push(slice_range);
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
                 }
-                Some(CollectionEvent::StampsReceived(_, None)) => {}
+                CollectionEvent::StampsReceived(.., None) => {}
+            }
+            // A voter's ballot covers only the ranges in which it was taken for a voter.
+            for holder in sources
+                .into_iter()
+                .filter(|it| stamp_source_ids.insert(it.peer_id()))
+            {
+                let (peer_id, slice_range) = (holder.peer_id(), holder.slice.range());
+                let stamps = self.request_stamps(holder, tally);
+                let request = async move {
+                    if let Some(class) = retry_class.filter(|_| peer_id != self.own_id) {
+                        self.network.load().wait_for_retry(class, 1).await;
+                    }
+                    CollectionEvent::StampsReceived(peer_id, slice_range, stamps.await)
+                };
+                running.push(request.boxed());
             }
             if (all_holder_ids.take_if(|ids| ids.iter().all(|id| tally.has_ballot(*id)))).is_some()
             {

@@ -59,8 +59,7 @@ impl Voting {
         Ok(holders.into_values().collect())
     }
 
-    /// This peer if it is a holder, and a few other holders of each address of `ranges`. Complete
-    /// ones come first, and then those that need no introduction.
+    /// This peer if it is a holder, and a few other holders of each address of `ranges`.
     pub(super) async fn find_history_sources(
         &self,
         ranges: Vec<AddressRange>,
@@ -68,8 +67,15 @@ impl Voting {
         let holders = self.list_holders(&ranges, Freshness::Cached).await;
         let (mut sources, mut others): (Vec<_>, Vec<_>) =
             (holders.into_iter().flatten()).partition(|holder| holder.peer_id() == self.own_id);
-        self.environment.with_rng(|rng| others.shuffle(rng));
-        others.sort_by_cached_key(|holder| {
+        self.rank_sources(&mut others);
+        sources.extend(take_sources(&mut others, &ranges, &[]));
+        sources
+    }
+
+    /// Complete holders come first, and then those that need no introduction.
+    pub(super) fn rank_sources(&self, holders: &mut [Arc<PeerRecord>]) {
+        self.environment.with_rng(|rng| holders.shuffle(rng));
+        holders.sort_by_cached_key(|holder| {
             let is_complete =
                 (holder.slice.chunks().iter()).any(|it| it.state == ChunkState::Complete);
             (
@@ -78,15 +84,6 @@ impl Voting {
                 !self.network.is_recent_peer(&holder.peer_id()),
             )
         });
-        for _ in 0..SOURCES_PER_ADDRESS {
-            let mut uncovered = RangeSet::from_iter(ranges.iter().copied());
-            sources.extend(others.extract_if(.., |holder| {
-                let is_needed = uncovered.iter_overlaps(holder.slice.range()).count() > 0;
-                uncovered.remove(holder.slice.range());
-                is_needed
-            }));
-        }
-        sources
     }
 
     /// Learns the histories of `ranges` from a few holders, so that the next operation asks the
@@ -201,6 +198,27 @@ impl Voting {
         (self.exchange_with_sources(holders, &ranges, true, MAX_CONCURRENT_RING_EXCHANGE_COUNT))
             .await;
     }
+}
+
+/// Removes and returns the first `holders` that give each address of `ranges` [`SOURCES_PER_ADDRESS`]
+/// sources, together with the slices in `answered_ranges`.
+pub(super) fn take_sources(
+    holders: &mut Vec<Arc<PeerRecord>>,
+    ranges: &[AddressRange],
+    answered_ranges: &[AddressRange],
+) -> Vec<Arc<PeerRecord>> {
+    let (mut sources, mut answered_ranges) = (Vec::new(), answered_ranges.to_vec());
+    for _ in 0..SOURCES_PER_ADDRESS {
+        let mut uncovered = RangeSet::from_iter(ranges.iter().copied());
+        let mut cover_range = |range| {
+            let is_needed = uncovered.iter_overlaps(range).count() > 0;
+            uncovered.remove(range);
+            is_needed
+        };
+        answered_ranges.retain(|range| !cover_range(*range));
+        sources.extend(holders.extract_if(.., |holder| cover_range(holder.slice.range())));
+    }
+    sources
 }
 
 /// Whether `stamps` lack an origin. That of a founder without other voters may just be outdated.

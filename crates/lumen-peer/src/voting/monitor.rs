@@ -45,7 +45,7 @@ impl Voting {
     /// Says which machines the slice waits for.
     pub fn find_problem(&self) -> Option<Problem> {
         let held_range = self.read_state(|state| state.held_range());
-        let missing_quorums = self.missing_quorums.lock();
+        let missing_quorums = Some(self.missing_quorums.lock()).filter(|it| !it.is_empty())?;
         let damaged =
             BTreeSet::from_iter(missing_quorums.iter().flat_map(|it| &it.damaged_machines));
         let missing = missing_quorums.iter().flat_map(|it| &it.missing_machines);
@@ -80,7 +80,7 @@ impl Voting {
                 format_machines(&missing)
             ),
         };
-        (!missing_quorums.is_empty()).then(|| Problem::new("possible_loss", message))
+        Some(Problem::new("possible_loss", message))
     }
 
     fn publish_missing_quorums(&self, missing_quorums: Vec<MissingQuorum>) {
@@ -242,22 +242,36 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
 async fn settle_doubts(voting: &Arc<Voting>, doubts: &Doubts) -> Vec<MissingQuorum> {
     settle_lineages(voting, &doubts.competing_histories).await;
     let mut tally = voting.create_tally(Rule::Probe, &doubts.ranges.list_ranges());
+    let sent_at = Instant::now();
     voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
     let mut missing_quorums = MissingQuorum::list_from_tally(&tally);
-    let current_doubts = find_doubts(voting);
     // A lost quorum resets the catch-ups of all holders, so slow voters must not count as missing.
-    if voting.was_saturated() {
-        missing_quorums.retain(|it| current_doubts.ranges.iter_overlaps(it.range).count() > 0);
+    if let Some(view) = voting.get_view() {
+        let mut late_votes = tally.list_missing_votes();
+        late_votes.retain(|(voter, part)| {
+            !tally.has_ballot(voter.peer_id)
+                && voting.is_peer_delayed(&voter.peer_id, sent_at)
+                && view.suggests_quorum(tally.get_expected_history(part.start()))
+        });
+        let late_ranges = RangeSet::from_iter(late_votes.iter().map(|it| it.1));
+        missing_quorums = subtract_quorums(missing_quorums, &late_ranges);
     }
     let probed_ranges = RangeSet::from_iter(missing_quorums.iter().map(|it| it.range));
-    for missing in current_doubts.unattainable_quorums {
-        let ranges = subtract_ranges(vec![missing.range], probed_ranges.iter());
-        missing_quorums.extend(ranges.into_iter().map(|range| MissingQuorum {
+    let unattainable_quorums = find_doubts(voting).unattainable_quorums;
+    missing_quorums.extend(subtract_quorums(unattainable_quorums, &probed_ranges));
+    missing_quorums
+}
+
+/// The parts of `quorums` outside `ranges`.
+fn subtract_quorums(quorums: Vec<MissingQuorum>, ranges: &RangeSet) -> Vec<MissingQuorum> {
+    let list_parts = |missing: MissingQuorum| {
+        let parts = subtract_ranges(vec![missing.range], ranges.iter()).into_iter();
+        parts.map(move |range| MissingQuorum {
             range,
             ..missing.clone()
-        }));
-    }
-    missing_quorums
+        })
+    };
+    quorums.into_iter().flat_map(list_parts).collect()
 }
 
 /// Probes each lineage of `histories`, and makes it active or dormant.

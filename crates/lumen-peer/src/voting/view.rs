@@ -36,6 +36,13 @@ impl Voting {
         })
     }
 
+    /// Whether a request from `sent_at` that `peer_id` has not answered may only be waiting in a backlog.
+    pub fn is_peer_delayed(&self, peer_id: &PeerId, sent_at: Instant) -> bool {
+        self.was_saturated()
+            || self.network.load().is_peer_busy(peer_id)
+            || self.network.get_arrival_time(peer_id) > Some(sent_at)
+    }
+
     /// Whether the network has been saturated within [`SATURATION_LIFETIME`].
     pub fn was_saturated(&self) -> bool {
         let mut saturated_at = self.saturated_at.lock();

@@ -37,6 +37,7 @@ mod ring_recovery;
 mod suspend;
 mod sync_stream;
 mod transport;
+mod voting_costs;
 mod withdrawal;
 mod write_hedging;
 mod write_obstacles;
