@@ -145,11 +145,14 @@ impl<'a> RowCollector<'a> {
             let _ = add_row(self);
             (self.row_mark, self.row_link) = (None, None);
             let hashes = self.omitted_hashes.take().unwrap_or_default();
-            let reason = match self.details.named_lines.suspicious_lines.last() {
-                _ if is_past_end && hashes.is_unknown() => return Ok(()),
-                _ if is_past_end => WithholdingReason::PastLastLine,
-                Some(&line) if line == line_number => WithholdingReason::Summary,
-                _ => WithholdingReason::Skipped,
+            let is_suspicious =
+                self.details.named_lines.suspicious_lines.last() == Some(&line_number);
+            let reason = match (is_past_end, is_suspicious) {
+                (true, _) if hashes.is_unknown() => return Ok(()),
+                (true, true) => WithholdingReason::Footer,
+                (true, false) => WithholdingReason::PastLastLine,
+                (false, true) => WithholdingReason::Summary,
+                (false, false) => WithholdingReason::Skipped,
             };
             self.add_omitted_row(line_number, reason, hashes, texts);
             return Ok(());

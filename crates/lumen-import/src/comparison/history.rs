@@ -7,8 +7,8 @@
 use std::io;
 use std::path::Path;
 
-use super::Comparison;
 use super::identity::RowIdentity;
+use super::{Comparison, ImportPlan};
 use crate::files::{read_words, replace_file};
 use crate::stable_hash::hash_value;
 
@@ -37,12 +37,14 @@ pub fn extend_history(data_directory: &Path, digests: &[u64]) -> io::Result<()> 
 }
 
 impl Comparison<'_> {
-    /// Finds an earlier file that has exactly the rows at the ascending `published_indexes`, or that
+    /// Finds an earlier file that has exactly the published rows of `plan`, or that
     /// is a prefix of this one with all of them. Its import may have been interrupted.
     pub(super) fn find_earlier_version(
         &self,
-        published_indexes: &[usize],
+        plan: &ImportPlan,
     ) -> io::Result<Option<EarlierVersion>> {
+        let mut published_indexes = Vec::from_iter(0..self.identities.len());
+        published_indexes.retain(|&index| !plan.is_new(index));
         let path = self.datasets.data_directory.join(HISTORY_FILE);
         let mut history = foldhash::HashSet::from_iter(read_words(&path, u64::from_be_bytes)?);
         history.extend(self.datasets.get_latest_file_digests());

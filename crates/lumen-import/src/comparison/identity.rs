@@ -1,16 +1,24 @@
 //! The hashes by which an import recognizes a row among published records.
 
+use lumen_query::dates::is_date;
 use lumen_query::{Members, get_cell_text};
 use serde_json::value::RawValue;
 
 use crate::columns::{ColumnMeaning, hash_column_name};
 use crate::stable_hash::hash_value;
+use crate::vocabulary::has_listed_word;
 use crate::{ImportOptions, SOURCE_COLUMN};
 
 /// The key of a file in which its values are present and distinct.
 pub const DEFAULT_KEY_COLUMN: &str = "occurrenceID";
 /// Deeper JSON values are compared as text.
 const MAX_NESTING_DEPTH: usize = 16;
+/// As in the IDs of GBIF, iNaturalist and eBird. Few files number as many rows.
+const MIN_SERIAL_DIGIT_COUNT: usize = 7;
+/// A column with such a name identifies something that has many observations. A site is absent, because a
+/// list of nests has one row for each.
+const RECURRING_ENTITY_WORDS: &str = "station* trap* device* sensor* camera* logger* recorder* observer* \
+    taxon* species time* date* latitude longitude lat lon";
 
 /// Ignores the column order, the case and punctuation of names, blank cells, and whitespace around values.
 #[derive(Clone, Copy, Default)]
@@ -94,12 +102,28 @@ pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     names.map(hash_column_name).collect()
 }
 
-/// Whether the key `text` is a UUID or a URI. Unlike a row number, it does not recur in an unrelated file.
-pub fn is_globally_unique(text: &str) -> bool {
+/// Whether the key with `cells`, which are names and texts, does not recur in an unrelated file, as a row number does.
+pub fn is_globally_unique(cells: &[(&str, &str)]) -> bool {
+    let has_date = cells.iter().any(|(_, text)| is_date(text.trim()));
+    cells.iter().any(|(name, text)| {
+        is_unique_identifier(text) && (has_date || !has_listed_word(RECURRING_ENTITY_WORDS, name))
+    })
+}
+
+/// Whether `text` is a UUID or a URI, or has a serial number of a database.
+fn is_unique_identifier(text: &str) -> bool {
     let is_uuid = |part: &str| part.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
     let mut parts = text.split(|it: char| !it.is_ascii_hexdigit() && it != '-');
     let scheme = text.trim().split_once(':').map(|it| it.0.to_lowercase());
-    parts.any(is_uuid) || matches!(scheme.as_deref(), Some("urn" | "http" | "https"))
+    let is_serial_number = |digits: &str| {
+        let is_compact_date = digits.len() == 8 && ["19", "20"].contains(&&digits[..2]);
+        digits.trim_start_matches('0').len() >= MIN_SERIAL_DIGIT_COUNT && !is_compact_date
+    };
+    parts.any(is_uuid)
+        || matches!(scheme.as_deref(), Some("urn" | "http" | "https"))
+        || text
+            .split(|it: char| !it.is_ascii_digit())
+            .any(is_serial_number)
 }
 
 /// The [`RowIdentity::source`] of the rows that `--source` gives `name`.

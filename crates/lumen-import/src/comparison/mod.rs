@@ -215,10 +215,11 @@ impl<'a> Comparison<'a> {
     fn is_first_key_global(&self) -> io::Result<bool> {
         let payloads = self.file.read_payloads(&[0])?;
         Ok(Members::from_payload(&payloads[0]).is_some_and(|members| {
-            members.iter_cells().any(|(name, text)| {
-                self.key_columns.contains(&hash_column_name(name))
-                    && identity::is_globally_unique(&text)
-            })
+            let mut cells = Vec::from_iter(members.iter_cells());
+            cells.retain(|(name, _)| self.key_columns.contains(&hash_column_name(name)));
+            identity::is_globally_unique(&Vec::from_iter(
+                cells.iter().map(|(name, text)| (*name, &**text)),
+            ))
         }))
     }
 

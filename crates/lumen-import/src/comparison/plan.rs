@@ -32,12 +32,16 @@ pub struct ImportPlan {
     pub equal_rows: Vec<(usize, Option<u32>)>,
     /// The index and the timestamp of those that were imported by an earlier release or another peer.
     pub unlogged_rows: Vec<(usize, Timestamp)>,
+    /// Whether this is the dataset's first import, and no import on this peer has published those rows.
+    pub has_unknown_options: bool,
     /// Whether the import log shows that the import of those rows omitted lines.
     pub has_logged_omission: bool,
     /// The ascending indexes of the rows whose key is published with other values.
     pub changed_indexes: Vec<usize>,
     /// The ascending indexes of the dropped private rows that are published.
     pub exposed_indexes: Vec<usize>,
+    /// Whether one of those is published under another source, of which the file is a copy.
+    pub is_exposed_by_other_source: bool,
     /// With `--replace`: the records to withdraw, each with the index of the row that corrects it.
     pub withdrawals: Vec<(PublishedRow, Option<usize>)>,
     /// The records that the file may change, lack or mark as private, but that are no members, each with
@@ -112,7 +116,13 @@ impl Comparison<'_> {
                 .flat_map(|it| &it.compatible_ids)
                 .copied(),
         )
-        .chain(published.copied_records.iter().map(|entry| entry.0));
+        .chain(published.copied_records.iter().map(|entry| entry.0))
+        .chain(
+            published
+                .copied_private_records
+                .iter()
+                .map(|((id, _), _)| *id),
+        );
         let owners = self.datasets.find_owners(&ids.collect())?;
         let mut plan = ImportPlan {
             unproven_ids: &self.unproven_ids - withdrawn_ids,
@@ -131,6 +141,13 @@ impl Comparison<'_> {
             .into_iter();
         let copied_groups = group_counts.filter(|(_, count)| 2 * count > self.identities.len());
         (plan.copied_groups).extend(copied_groups.map(|(group, _)| group));
+        for (record, index) in &published.copied_private_records {
+            if plan.copied_groups.contains(&get_group(record)) && !withdrawn_ids.contains(&record.0)
+            {
+                plan.exposed_indexes.push(*index as usize);
+                plan.is_exposed_by_other_source = true;
+            }
+        }
         let rows = self.take_unequal_rows(&mut published, &owners, pending_ids, &mut plan);
         plan.has_all_published_rows = public_ids.len() - rows.len() == published.total_count;
         if self.may_ask_about_copy() {
@@ -162,6 +179,11 @@ impl Comparison<'_> {
         };
         let examples = missing_rows.iter().filter_map(describe_row);
         plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
+        let is_first_import =
+            self.settings.dataset.is_some() && self.settings.get_stored_dataset().is_none();
+        plan.has_unknown_options = is_first_import
+            && !plan.unlogged_rows.is_empty()
+            && self.find_earlier_version(&plan)?.is_none();
         plan.review = self.review_withheld_rows(&public_ids, &published.withdrawn_ids, &plan);
         Ok(plan)
     }

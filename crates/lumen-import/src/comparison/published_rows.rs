@@ -44,6 +44,8 @@ pub struct PublishedRows {
     pub other_source_ids: Vec<IdPrefix>,
     /// The records that equal a row apart from their source, each with that source.
     pub copied_records: Vec<(IdPrefix, u64)>,
+    /// The same for the dropped private rows, each with its index.
+    pub copied_private_records: Vec<((IdPrefix, u64), u32)>,
     pub narrow_records: NarrowRecords,
     /// Has a value if the network is searched.
     pub network_records: Option<NetworkRecords>,
@@ -129,6 +131,10 @@ impl PublishedRows {
                 {
                     self.copied_records.push((id, row.identity.source));
                 }
+                let private_record = row
+                    .dropped_index
+                    .map(|index| ((id, row.identity.source), index));
+                self.copied_private_records.extend(private_record);
                 self.other_source_ids.extend(row.is_member.then_some(id));
                 // Without `--source`, the hint about a copy and the count cover every source.
                 if comparison.settings.options.source.is_some() {

@@ -121,7 +121,7 @@ impl Comparison<'_> {
             .foreign_rows
             .iter()
             .any(|it| it.0.dropped_index.is_some());
-        let command = if is_foreign {
+        let command = if is_foreign || plan.is_exposed_by_other_source {
             "`lumen withdraw`"
         } else {
             "--replace"
@@ -267,9 +267,7 @@ impl Comparison<'_> {
         if !self.keys.is_empty() || is_whole_file && file.summary.format == ImportFormat::Dwca {
             return Ok(None);
         }
-        let mut published_indexes = Vec::from_iter(0..identities.len());
-        published_indexes.retain(|&index| !plan.is_new(index));
-        let version = self.find_earlier_version(&published_indexes)?;
+        let version = self.find_earlier_version(plan)?;
         let max_count = match has_date(&file.read_payloads(&[plan.equal_rows[0].0])?[0]) {
             true => MAX_COINCIDENT_DATED_ROWS,
             false if is_whole_file => MAX_COINCIDENT_UNDATED_ROWS,

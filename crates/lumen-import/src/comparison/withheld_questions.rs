@@ -101,7 +101,7 @@ impl Comparison<'_> {
     }
 
     /// The new rows that an import with unknown options has seemingly read without publishing them:
-    /// those above its last row, or all if it omitted lines or the file is older than its records.
+    /// those above its last row, or all if it may have omitted lines or the file is older than its records.
     fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
         let (file, options) = (self.file, &self.settings.options);
         let Some(&(last_index, _)) = plan.unlogged_rows.iter().max() else {
@@ -114,7 +114,9 @@ impl Comparison<'_> {
         // Another file can have a few equal rows.
         let is_version =
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
-        let is_passed = |index| is_version && (is_unchanged || index < last_index);
+        // Nothing tells an appended row from one that another computer has withheld at the end of the file.
+        let may_have_all_rows = is_unchanged || plan.has_unknown_options && !omits_lines;
+        let is_passed = |index| is_version && (may_have_all_rows || index < last_index);
         indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
         indexes
     }

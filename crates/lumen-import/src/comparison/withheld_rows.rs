@@ -8,7 +8,9 @@ use lumen_core::IdPrefix;
 use super::{Comparison, ImportPlan};
 use crate::SOURCE_COLUMN;
 use crate::columns::hash_column_name;
-use crate::datasets::WithholdingReason::{PastLastLine, Private, Skipped, Summary, Withdrawn};
+use crate::datasets::WithholdingReason::{
+    Footer, PastLastLine, Private, Skipped, Summary, Withdrawn,
+};
 use crate::datasets::{
     ANY_SOURCE, IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WithheldRow,
     add_withdrawn_rows, hash_record_id, sum_record_hashes,
@@ -311,7 +313,7 @@ impl Comparison<'_> {
                 row.reason != Private && known_indexes.is_none_or(|it| !it.contains(index))
             });
         let replaceable_states = std::iter::zip(&entries, &mut states).filter(|(entry, state)| {
-            **state == RowState::Missing && matches!(entry.1.reason, Summary | PastLastLine)
+            **state == RowState::Missing && matches!(entry.1.reason, Summary | Footer)
         });
         let replaceable_states = Vec::from_iter(replaceable_states.map(|(_, state)| state));
         if replaceable_states.len() <= added_rows.count() {
@@ -348,7 +350,7 @@ impl Comparison<'_> {
     }
 
     fn is_own_tail(&self, row: &WithheldRow) -> bool {
-        row.reason == PastLastLine && self.is_own_entry(row)
+        matches!(row.reason, PastLastLine | Footer) && self.is_own_entry(row)
     }
 
     /// Whether an omitted row still follows the earlier `--last-line`, so that a higher one names it.

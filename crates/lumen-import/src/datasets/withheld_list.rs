@@ -32,6 +32,8 @@ pub enum WithholdingReason {
     Private = 3,
     #[default]
     Withdrawn = 4,
+    /// A row after `--last-line` that belongs to another table, such as a summary.
+    Footer = 5,
 }
 
 /// What identifies a row. Each hash is 0 if the row has none, or if it is unknown.
@@ -112,7 +114,7 @@ impl WithheldRow {
         use WithholdingReason::*;
         let [header, copy_count, record_hash, hashes @ ..] = *words;
         let [content, digest, key, source] = hashes;
-        let mut reasons = [Skipped, Summary, PastLastLine, Private].into_iter();
+        let mut reasons = [Skipped, Summary, PastLastLine, Private, Footer].into_iter();
         let reason = reasons.find(|&reason| reason as u8 == (header >> 32) as u8);
         Self {
             dataset_tag: header as u32,

@@ -86,7 +86,7 @@ pub struct BodyScanner<'a> {
     shape: ObservationShape<'a>,
     has_observations: bool,
     /// Whether the current row belongs to another table, beyond `--last-line`.
-    is_in_other_table: bool,
+    pub is_in_other_table: bool,
     pending_mark: Option<PendingMark>,
 }
 

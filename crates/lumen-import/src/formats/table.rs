@@ -100,9 +100,11 @@ pub fn read_table(
         let suspicion = suspicion.or(is_total.then_some("a total"));
         let suspicion = annotations.add_row(&row, next_row, suspicion, collector);
         is_at_end = collector.options.is_past_end(line_number + 1);
-        let is_skipped = collector.options.skip_lines.contains(&line_number);
+        let is_omitted = collector.options.skip_lines.contains(&line_number)
+            || collector.options.is_past_end(line_number);
+        let is_suspicious = suspicion.is_some() || annotations.is_in_other_table;
         let suspicious_lines = &mut collector.details.named_lines.suspicious_lines;
-        suspicious_lines.extend(suspicion.filter(|_| is_skipped).map(|_| line_number));
+        suspicious_lines.extend((is_omitted && is_suspicious).then_some(line_number));
         let texts = row.iter_texts();
         collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {

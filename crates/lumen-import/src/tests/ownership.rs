@@ -47,9 +47,10 @@ fn record_that_only_has_the_key_of_a_row_causes_a_question_until_it_is_answered(
 
     let mut peer = create_restored_peer()?;
     let extended = format!("{BIRDS}4,Swan,1,\n");
-    peer.assert_question("birds.csv", &extended, "--forget foreign-records");
+    let command = "birds.csv --forget withheld-rows";
+    peer.assert_question(command, &extended, "--forget withheld-rows,foreign-records");
     peer.assert_counts(
-        "birds.csv --replace --forget foreign-records",
+        "birds.csv --replace --forget withheld-rows,foreign-records",
         &extended,
         [1, 0],
     );

@@ -125,7 +125,8 @@ fn answer_about_the_withdrawals_of_another_computer_covers_one_dataset() -> Resu
         [1, 0],
     );
     peer.assert_counts("b.csv", "plant,cover\nPoa,4\nCarex,9\n", [1, 0]);
-    peer.assert_question("a.csv --skip-equal-rows", TABLE, "does not remember");
+    let command = "a.csv --skip-equal-rows --forget withheld-rows";
+    peer.assert_question(command, TABLE, "does not remember");
     Ok(())
 }
 
@@ -196,11 +197,17 @@ fn question_offers_the_lines_of_the_rows_only_where_lines_can_be_skipped() -> Re
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_second_computer_publishes_the_withheld_last_rows_of_an_edited_file() {
-    let (_, mut peer) = create_peers().unwrap().swap_remove(0);
-    peer.restore_key().unwrap();
-    peer.assert_question("a.csv --skip-equal-rows", TABLE, "withheld");
+fn second_computer_asks_once_about_the_last_rows_of_an_edited_file() -> Result<()> {
+    let table = format!("{TABLE}Wren,2024-05-05,1,\n");
+    for (answer, new_count) in [("--skip-lines 5", 1), ("--forget withheld-rows", 2)] {
+        let (_, mut peer) = create_peers()?.swap_remove(0);
+        peer.restore_key()?;
+        let command = "a.csv --skip-equal-rows";
+        peer.assert_question(command, &table, "may have withheld 2 rows (line 5, line 6)");
+        peer.assert_counts(&format!("{command} {answer}"), &table, [new_count, 0]);
+        peer.assert_counts("a.csv", format!("{table}Tit,2024-05-06,7,\n"), [1, 0]);
+    }
+    Ok(())
 }
 
 #[test]
@@ -217,8 +224,7 @@ fn known_issue_deleted_row_that_returns_with_an_edit_is_published() {
 }
 
 #[test]
-#[should_panic(expected = "withheld")]
-fn known_issue_station_uuid_as_a_key_is_taken_for_one_observation() {
+fn station_uuid_as_a_key_identifies_no_observation_of_another_file() {
     let mut peer = MemoryPeer::new().unwrap();
     let create_table = |first_row, second_row| {
         let prefix = "1b4e28ba-2fa1-41d2-883f-0016d3cca42";
@@ -235,6 +241,7 @@ fn globally_unique_key_identifies_a_row_in_any_file() -> Result<()> {
     for prefix in [
         "1b4e28ba-2fa1-41d2-883f-0016d3cca42",
         "https://example.org/",
+        "OBS20481937",
     ] {
         let create_table = |rows: &str| {
             let rows = rows.split(' ').map(|row| format!("{prefix}{row}\n"));
@@ -290,8 +297,7 @@ fn private_row_with_the_key_of_a_public_one_stays_withheld() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_edited_row_that_another_replaces_after_the_last_line_is_published() {
+fn edited_row_that_another_replaces_after_the_last_line_causes_a_question() {
     let mut peer = MemoryPeer::new().unwrap();
     peer.assert_counts(
         "a.csv --last-line 2",
@@ -303,12 +309,49 @@ fn known_issue_edited_row_that_another_replaces_after_the_last_line_is_published
 }
 
 #[test]
-#[should_panic(expected = "the row is public")]
-fn known_issue_row_that_is_public_without_a_source_is_reported_as_dropped() {
+fn row_that_is_public_without_a_source_is_not_reported_as_dropped() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "species,sensitive\nHeron,\nEagle,\n";
     peer.assert_counts("a.csv", table, [2, 0]);
     let command = "a.csv --source ann --replace --private-rows drop";
     let notes = peer.assert_counts(command, table.replace("Eagle,", "Eagle,yes"), [1, 0]);
     assert!(!notes.contains("Dropped: 1"), "the row is public");
+    assert!(notes.contains("public until `lumen withdraw`"), "{notes}");
+    let command = "a.csv --source bob --forget withheld-rows";
+    let notes = peer.assert_counts(command, "species,sensitive\nCoot,\nEagle,yes\n", [1, 0]);
+    assert!(notes.contains("Dropped: 1"), "{notes}");
+}
+
+#[test]
+fn changed_total_or_table_after_the_last_line_causes_no_question() -> Result<()> {
+    for footer in [
+        "Total,,N",
+        "\nsite,area,visits\nPond,4,N\nWood,9,1N\nMoor,7,2N\nDune,5,3N",
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let mut table = "species,date,count\n".to_owned();
+        for line in 2..6 {
+            table += &format!("Heron,2024-05-0{line},1\n");
+            let content = table.clone() + &footer.replace('N', &line.to_string());
+            peer.assert_counts(&format!("a.csv --last-line {line}"), content, [1, 0]);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn key_that_unrelated_files_share_identifies_no_row_of_another_file() -> Result<()> {
+    for prefix in ["", "A-1", "000000", "20240501-"] {
+        let mut peer = MemoryPeer::new()?;
+        let create_table = |first, second| {
+            format!("occurrenceID,species,sensitive\n{prefix}1,{first}\n{prefix}2,{second}\n")
+        };
+        peer.assert_counts(
+            "a.csv --private-rows drop",
+            create_table("Heron,", "Eagle,yes"),
+            [1, 0],
+        );
+        peer.assert_counts("b.csv --dataset b", create_table("Coot,", "Swan,"), [2, 0]);
+    }
+    Ok(())
 }

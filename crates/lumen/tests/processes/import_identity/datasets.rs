@@ -109,11 +109,14 @@ async fn published_key_gets_no_second_row_also_after_key_import() -> Result<()> 
     importer.cluster.copy_author_key(0, 4).await?;
     importer.cluster.wait_until_complete(TIMEOUT).await?;
     let mut edited = String::from("occurrenceID,species\n1,Egret\n2,Stork\n");
-    for (peer_index, row) in [(0, "3,Swan\n"), (4, "4,Coot\n")] {
+    for (peer_index, row, command) in [
+        (0, "3,Swan\n", "a.csv"),
+        (4, "4,Coot\n", "a.csv --forget withheld-rows"),
+    ] {
         importer.peer_index = peer_index;
         edited += row;
-        importer.assert_question("a.csv", &edited, &["Changed: 1 row (line 2)"]);
-        importer.assert_new_count("a.csv --append", &edited, 1);
+        importer.assert_question(command, &edited, &["Changed: 1 row (line 2)"]);
+        importer.assert_new_count(&format!("{command} --append"), &edited, 1);
     }
     importer.assert_new_count("unrelated.csv", "occurrenceID,species\n1,Frog\n2,Toad\n", 2);
     importer.assert_new_count(
@@ -513,7 +516,7 @@ async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() 
     assert_failure(&mut command, 1, "may have withheld 2 rows (line 3, line 5)");
     let table = format!("{table}Swan,7\n");
     importer.peer_index = 4;
-    let expected = ["may have withheld 1 row (line 3)"];
+    let expected = ["may have withheld 3 rows (line 3, line 5, line 6)"];
     importer.assert_question("a.csv --skip-equal-rows", &table, &expected);
     // Leaves what an earlier release wrote, which includes the log of imports.
     for name in ["datasets-v2.json", "dataset-records-v2", "withheld-rows-v1"] {

@@ -355,7 +355,11 @@ async fn known_issue_row_from_another_computer_is_missed_once_a_backup_has_made_
         importer.cluster.wait_until_complete(TIMEOUT).await?;
         importer.peer_index = 4;
         let extended = format!("{TABLE}Wren,2024-05-05,5,\n");
-        importer.assert_new_count("a.csv --skip-equal-rows", &extended, 1);
+        importer.assert_new_count(
+            "a.csv --skip-equal-rows --forget withheld-rows",
+            &extended,
+            1,
+        );
         for arguments in [
             "export --author me --output mine.backup",
             "import mine.backup",
