@@ -1,12 +1,11 @@
 //! The hashes by which an import recognizes a row among published records.
 
-use lumen_query::dates::is_date;
 use lumen_query::{Members, get_cell_text};
 use serde_json::value::RawValue;
 
 use crate::columns::{ColumnMeaning, hash_column_name};
 use crate::stable_hash::hash_value;
-use crate::vocabulary::has_listed_word;
+use crate::vocabulary::{has_listed_word, has_only_listed_words};
 use crate::{ImportOptions, SOURCE_COLUMN};
 
 /// The key of a file in which its values are present and distinct.
@@ -17,8 +16,9 @@ const MAX_NESTING_DEPTH: usize = 16;
 const MIN_SERIAL_DIGIT_COUNT: usize = 7;
 /// A column with such a name identifies something that has many observations. A site is absent, because a
 /// list of nests has one row for each.
-const RECURRING_ENTITY_WORDS: &str = "station* trap* device* sensor* camera* logger* recorder* observer* \
-    taxon* species time* date* latitude longitude lat lon";
+const RECURRING_ENTITY_WORDS: &str = "station trap device sensor camera logger recorder observer \
+    taxon species";
+const IDENTIFIER_WORDS: &str = "id uuid guid uri url lsid key code number nr serial";
 
 /// Ignores the column order, the case and punctuation of names, blank cells, and whitespace around values.
 #[derive(Clone, Copy, Default)]
@@ -104,10 +104,15 @@ pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
 
 /// Whether the key with `cells`, which are names and texts, does not recur in an unrelated file, as a row number does.
 pub fn is_globally_unique(cells: &[(&str, &str)]) -> bool {
-    let has_date = cells.iter().any(|(_, text)| is_date(text.trim()));
-    cells.iter().any(|(name, text)| {
-        is_unique_identifier(text) && (has_date || !has_listed_word(RECURRING_ENTITY_WORDS, name))
-    })
+    let is_recurring = |name| {
+        has_listed_word(RECURRING_ENTITY_WORDS, name)
+            && has_only_listed_words(
+                &format!("{RECURRING_ENTITY_WORDS} {IDENTIFIER_WORDS}"),
+                name,
+            )
+    };
+    cells.iter().any(|(_, text)| is_unique_identifier(text))
+        && !cells.iter().all(|(name, _)| is_recurring(name))
 }
 
 /// Whether `text` is a UUID or a URI, or has a serial number of a database.

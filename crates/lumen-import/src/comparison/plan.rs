@@ -242,7 +242,7 @@ impl Comparison<'_> {
         let has_dropped_rows = !self.file.details.dropped_rows.is_empty();
         plan.needs_all_records = (is_unidentified || !related_owners.is_empty())
             && (!self.keys.is_empty() || has_dropped_rows)
-            || self.has_global_keys && has_dropped_rows;
+            || has_dropped_rows && (self.has_global_keys || !plan.copied_groups.is_empty());
         let get_indexes = |row: &PublishedRow| (row.key_index, row.dropped_index);
         let member_indexes = foldhash::HashSet::from_iter(unequal_members.iter().map(get_indexes));
         for row in rows {

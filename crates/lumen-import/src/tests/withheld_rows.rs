@@ -224,16 +224,30 @@ fn known_issue_deleted_row_that_returns_with_an_edit_is_published() {
 }
 
 #[test]
-fn station_uuid_as_a_key_identifies_no_observation_of_another_file() {
-    let mut peer = MemoryPeer::new().unwrap();
-    let create_table = |first_row, second_row| {
-        let prefix = "1b4e28ba-2fa1-41d2-883f-0016d3cca42";
-        format!("station,species,sensitive\n{prefix}1,{first_row}\n{prefix}2,{second_row}\n")
-    };
-    let command = "monday.csv --key station --private-rows drop";
-    peer.assert_counts(command, create_table("Heron,", "Eagle,yes"), [1, 0]);
-    let command = "tuesday.csv --key station --dataset tuesday";
-    peer.assert_counts(command, create_table("Coot,", "Swan,"), [2, 0]);
+fn station_uuid_as_a_key_identifies_no_observation_of_another_file() -> Result<()> {
+    for (column, key, names_observation) in [
+        ("station", "station", false),
+        ("trapID", "trapID", false),
+        ("trapRecordID", "trapRecordID", true),
+        ("station", "station,visit", true),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let create_table = |first_row, second_row| {
+            let prefix = "7,1b4e28ba-2fa1-41d2-883f-0016d3cca42";
+            format!(
+                "visit,{column},species,sensitive\n{prefix}1,{first_row}\n{prefix}2,{second_row}\n"
+            )
+        };
+        let command = format!("monday.csv --key {key} --private-rows drop");
+        peer.assert_counts(&command, create_table("Heron,", "Eagle,yes"), [1, 0]);
+        let command = format!("tuesday.csv --key {key} --dataset tuesday");
+        let table = create_table("Coot,", "Swan,");
+        match names_observation {
+            true => peer.assert_question(&command, table, "withheld 1 row (line 3)"),
+            false => drop(peer.assert_counts(&command, table, [2, 0])),
+        }
+    }
+    Ok(())
 }
 
 #[test]
