@@ -17,6 +17,7 @@ The first fix demanded the exact time of the value or of a time field, in a zone
 The same tester found intervals such as `T10:00Z/P33D` whose end passed as a zone's name. Whole seconds alone were rejected as evidence, because other clients publish with such clocks.
 On the swapped day, a time of publication still passes by chance: once in 60,000 if it has microseconds, and once in 60 if it has only seconds (arithmetic).
 Storing the file's order in each record would be exact, but changes every payload, and helps no published one.
+No reader can exclude that chance: `05/03/2024` at noon UTC on 3 May is both a time of publication and midnight in Auckland. Accepting other minutes only beside a matching time would need every form of time that the import reads, which the first fix lacked.
 
 **Cost.** A date with trailing text, such as `2024-05-20 morning`, is now counted as unusable. Holders evaluate dates, so this is part of wire version 7.
 
