@@ -369,3 +369,39 @@ fn key_that_unrelated_files_share_identifies_no_row_of_another_file() -> Result<
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_edited_row_of_another_table_is_published_if_it_is_replaced() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let create_table = |rows, other_row| {
+        format!("species,count\nHeron,1\n{rows}\nspecies,number\nKite,1\n{other_row}\n")
+    };
+    peer.assert_counts("a.csv --last-line 2", create_table("", "Eagle,2"), [1, 0]);
+    let table = create_table("Eagle,3\n", "Owl,4");
+    peer.assert_question("a.csv --last-line 3", table, "no longer has 1 row");
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_short_key_identifies_no_withheld_row_of_an_edited_copy() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "occurrenceID,species,sensitive\nA-16,Heron,\nA-17,Eagle,yes\n";
+    peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+    let table = "occurrenceID,species,sensitive\nA-17,Aquila,\n";
+    peer.assert_question("b.csv", table, "withheld");
+}
+
+#[test]
+#[should_panic(expected = "withheld")]
+fn known_issue_site_uuid_as_a_key_is_taken_for_one_observation() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let header = "site,species,sensitive\n1b4e28ba-2fa1-41d2-883f-0016d3cca421";
+    let command = "monday.csv --key site --private-rows drop --replace";
+    peer.assert_counts(command, format!("{header},Eagle,yes\n"), [0, 0]);
+    peer.assert_counts(
+        "tuesday.csv --key site",
+        format!("{header},Coot,\n"),
+        [1, 0],
+    );
+}
