@@ -337,7 +337,7 @@ impl<'a> ObservedPeer<'a> {
     }
 
     pub fn record_return(&mut self) -> anyhow::Result<()> {
-        self.return_profiler = Some(ReturnProfiler::start(self.host.as_ref()));
+        self.return_profiler = Some(ReturnProfiler::start(&self.spec, self.host.as_ref())?);
         self.machine.record_entry(Entry::Returning {
             peer_id: self.peer_id.context("the peer has never started")?,
             slot_index: self.slot_index,
@@ -509,8 +509,8 @@ impl<'a> ObservedPeer<'a> {
                 fetched_record_count: status.sync.records_received,
             })?;
             if let Some(profiler) = self.return_profiler.take() {
-                let profile = profiler.finish(self.get_process()?, &self.spec, self.host.as_ref());
-                self.machine.record_entry(Entry::ReturnProfiled(profile))?;
+                let profile = profiler.finish(self.get_process()?, self.host.as_ref());
+                (self.machine).record_entry(Entry::ReturnProfiled(profile.await?))?;
             }
             is_inspection_due |= started_at > plan.get_load_start();
         }
