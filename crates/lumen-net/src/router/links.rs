@@ -385,8 +385,9 @@ impl Router {
         // A ping may be repeated over TCP, so only the address of the link counts.
         let is_direct = matches!(route, Route::Direct(_));
         let subject = (period, peer_id, is_direct, route.link().remote_address());
-        let subject = postcard::to_vec(&subject).expect("the subject is serializable");
-        compute_token(&self.token_key, &[&subject])
+        let mut buffer = [0; 64];
+        let subject = postcard::to_slice(&subject, &mut buffer).expect("it has at most 63 bytes");
+        compute_token(&self.token_key, &[subject])
     }
 
     fn get_token_period(&self, now: Instant) -> u64 {

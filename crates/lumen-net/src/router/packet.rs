@@ -1,5 +1,6 @@
 //! The wire format of packets, as specified in `docs/protocol/reachability.md`.
 
+use std::mem::discriminant;
 use std::net::SocketAddr;
 
 use lumen_core::PeerId;
@@ -38,6 +39,8 @@ pub(super) const SEALING_OVERHEAD_BYTES: usize = HEADER_BYTES + AEAD_TAG_BYTES;
 pub(super) const MAX_FRAMES_BYTES: usize =
     MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - SEALING_OVERHEAD_BYTES;
 const RELAY_QUERY_BYTES: usize = SEALING_OVERHEAD_BYTES;
+/// A pong with an IPv6 address, and a ping.
+pub(super) const MAX_VALIDATION_BYTES: usize = 41;
 const DATAGRAM_FRAME_OVERHEAD_BYTES: usize = 5;
 
 /// The random nonce of a sealed packet.
@@ -179,8 +182,9 @@ impl<'a> RouterPacket<'a> {
     }
 }
 
-pub(super) fn encode_forward(target: ShortPeerId, proof: RouterToken, inner: &[u8]) -> Vec<u8> {
-    [&[FORWARD_KIND][..], &target.0, &proof, inner].concat()
+/// Puts `packet` in the envelope of a [`RouterPacket::Forward`].
+pub(super) fn encode_forward(target: ShortPeerId, proof: RouterToken, packet: &mut Vec<u8>) {
+    packet.splice(..0, [FORWARD_KIND].into_iter().chain(target.0).chain(proof));
 }
 
 pub(super) fn encode_forwarded(sender: ShortPeerId, inner: &[u8]) -> Vec<u8> {
@@ -274,35 +278,40 @@ fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result
 }
 
 impl RouterFrame<'_> {
-    /// The frame with its length prefix.
+    /// The frame with its length prefix. The buffer has room for the rest of a typical packet.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(MAX_PACKET_BYTES);
+        let datagram_bytes = match self {
+            Self::Datagram(payload) => payload.len(),
+            _ => 0,
+        };
+        let overhead_bytes = MAX_PACKET_BYTES - MAX_DATAGRAM_BYTES + MAX_VALIDATION_BYTES;
+        let mut bytes = Vec::with_capacity(datagram_bytes + overhead_bytes);
         self.try_append_to(&mut bytes);
         bytes
     }
 
     /// Appends the frame with its length prefix, unless `bytes` would exceed [`MAX_FRAMES_BYTES`].
     pub fn try_append_to(&self, bytes: &mut Vec<u8>) -> bool {
-        let (mut body, mut prefix) = ([0; MAX_FRAMES_BYTES], [0; 2]);
-        let Ok(body) = postcard::to_slice(self, &mut body) else {
-            return false;
-        };
-        let prefix =
-            postcard::to_slice(&body.len(), &mut prefix).expect("the length is under 2^14");
-        let fits = bytes.len() + prefix.len() + body.len() <= MAX_FRAMES_BYTES;
-        if fits {
-            bytes.extend_from_slice(prefix);
-            bytes.extend_from_slice(body);
+        let initial_length = bytes.len();
+        let length = postcard::serialized_size(self).expect("a frame is serializable");
+        postcard::to_extend(&(length, self), bytes).expect("a frame is serializable");
+        let fits = bytes.len() <= MAX_FRAMES_BYTES;
+        if !fits {
+            bytes.truncate(initial_length);
         }
         fits
     }
 }
 
-/// Skips frames of unknown kinds, and fields after the known ones.
+/// Returns the first frame of each kind. Skips frames of unknown kinds, and fields after the known ones.
 pub(super) fn decode_frames(mut bytes: &[u8]) -> Vec<RouterFrame<'_>> {
     let mut frames = Vec::new();
     while let Ok((body, rest)) = postcard::take_from_bytes::<&[u8]>(bytes) {
-        frames.extend(postcard::from_bytes::<RouterFrame>(body));
+        if let Ok(frame) = postcard::from_bytes::<RouterFrame>(body)
+            && (frames.iter()).all(|other| discriminant(other) != discriminant(&frame))
+        {
+            frames.push(frame);
+        }
         bytes = rest;
     }
     frames

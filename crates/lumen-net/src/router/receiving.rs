@@ -167,7 +167,7 @@ impl Router {
         }))
     }
 
-    /// Acts on the frames of one packet, of each kind at most once, and returns its datagram.
+    /// Acts on the frames of one packet, and returns its datagram.
     fn handle_frames<'a>(
         &mut self,
         now: Instant,
@@ -180,14 +180,9 @@ impl Router {
             Route::Direct(Link::Udp(source)) => Some(source),
             _ => None,
         };
-        let (mut payload, mut answers, mut kinds) = (None, Vec::new(), Vec::new());
+        let (mut payload, mut answers) = (None, Vec::new());
         let (mut has_pong, mut is_fresh) = (false, false);
         for frame in frames {
-            let kind = std::mem::discriminant(frame);
-            if kinds.contains(&kind) {
-                continue;
-            }
-            kinds.push(kind);
             match (frame, route) {
                 (RouterFrame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
                 (&RouterFrame::Ping { token }, Route::Direct(link)) if payload.is_some() => {

@@ -229,9 +229,11 @@ impl Router {
     /// Records a packet on `route`, which replaces the selected one if that is worse, silent or not
     /// validated. Only a validated route does, so a replay from another source diverts nothing.
     pub(super) fn record_arrival(&mut self, now: Instant, peer_id: PeerId, route: Route) {
-        let is_validated = self.links.is_validated(route.link());
-        let is_selection_validated = (self.get_route(now, peer_id))
-            .is_some_and(|selected| self.links.is_validated(selected.link()));
+        let other_selection = (self.get_route(now, peer_id)).filter(|selected| *selected != route);
+        let [is_validated, is_selection_validated] = other_selection
+            .map_or([false; 2], |selected| {
+                [route, selected].map(|route| self.links.is_validated(route.link()))
+            });
         let peer = self.get_peer(now, peer_id);
         peer.punched_at = None;
         if !peer.known_routes.contains(&Some(route)) {
@@ -274,8 +276,8 @@ impl Router {
     }
 
     pub(super) fn record_address(&mut self, now: Instant, address: &PeerAddress) {
-        if self.get_peer(now, address.peer_id).address != *address && address.has_route() {
-            let peer = self.get_peer(now, address.peer_id);
+        let peer = self.get_peer(now, address.peer_id);
+        if peer.address != *address && address.has_route() {
             // Earlier attempts may have gone to a socket that the peer no longer has.
             if peer.address.socket_addresses != address.socket_addresses {
                 peer.punch_backoff = AttemptBackoff::default();

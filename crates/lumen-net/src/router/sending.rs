@@ -8,16 +8,17 @@ use tokio::time::Instant;
 use super::forwarding::compute_forward_proof;
 use super::links::is_local_address;
 use super::packet::{
-    FORWARDED_OVERHEAD_BYTES, MAX_FRAMES_BYTES, RouterFrame, SEALING_OVERHEAD_BYTES, SealedHeader,
-    encode_forward,
+    FORWARDED_OVERHEAD_BYTES, HEADER_BYTES, MAX_FRAMES_BYTES, MAX_VALIDATION_BYTES, RouterFrame,
+    SEALING_OVERHEAD_BYTES, SealedHeader, encode_forward,
 };
 use super::{CipherContext, Link, PacketNonce, Route, Router, Transmit, Trust, WIRE_VERSION};
 
-/// A pong with an IPv6 address, and a ping.
-const MAX_VALIDATION_BYTES: usize = 41;
-
 impl Router {
-    pub(super) fn encode_header(&self, peer_id: PeerId, nonce: PacketNonce) -> Option<Vec<u8>> {
+    pub(super) fn encode_header(
+        &self,
+        peer_id: PeerId,
+        nonce: PacketNonce,
+    ) -> Option<[u8; HEADER_BYTES]> {
         let mut header = SealedHeader {
             version: WIRE_VERSION,
             sender_id: self.local_id,
@@ -25,13 +26,16 @@ impl Router {
             proof: Default::default(),
         };
         header.proof = header.compute_proof(&self.get_secret(peer_id)?, peer_id);
-        postcard::to_vec(&header).ok()
+        let mut bytes = [0; HEADER_BYTES];
+        postcard::to_slice(&header, &mut bytes).ok()?;
+        Some(bytes)
     }
 
     pub(super) fn seal_frames(&mut self, peer_id: PeerId, mut frames: Vec<u8>) -> Option<Vec<u8>> {
-        // Copies of a memory snapshot draw the same random bytes, so the nonce also depends on the plaintext.
+        // Copies of a memory snapshot have the same count, so the nonce also depends on the plaintext.
         let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
-        hasher.update(&self.generate_random::<{ size_of::<PacketNonce>() }>());
+        self.sealed_packet_count += 1;
+        hasher.update(&self.sealed_packet_count.to_le_bytes());
         let nonce: PacketNonce = hasher.update(&frames).finalize().as_bytes().as_chunks().0[0];
         let header = self.encode_header(peer_id, nonce)?;
         let context = CipherContext {
@@ -41,7 +45,8 @@ impl Router {
             header: &header,
         };
         self.cipher.seal(&context, &mut frames)?;
-        Some([header, frames].concat())
+        frames.splice(..0, header);
+        Some(frames)
     }
 
     /// Sends `frames` in as few packets as hold them. A datagram's packet also validates its link.
@@ -117,7 +122,7 @@ impl Router {
             let proof =
                 compute_forward_proof(&secret, [self.local_id, forwarder_id], target, &packet);
             self.caused_bytes += (FORWARDED_OVERHEAD_BYTES + packet.len()) as u64;
-            packet = encode_forward(target, proof, &packet);
+            encode_forward(target, proof, &mut packet);
         }
         let link = route.link();
         Some(Transmit { link, packet })

@@ -93,7 +93,8 @@ impl Router {
         nonce: PacketNonce,
         token: Option<RouterToken>,
     ) {
-        if let Some(mut packet) = self.encode_header(peer_id, nonce) {
+        if let Some(header) = self.encode_header(peer_id, nonce) {
+            let mut packet = header.to_vec();
             packet.extend(token.iter().flatten());
             if let Some(transmit) = self.wrap_packet(peer_id, route, packet) {
                 self.queue_transmit(transmit);
