@@ -14,6 +14,10 @@ pub trait FileSystem: Send + Sync + 'static {
     fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.open_file(name)
     }
+    /// Returns the length in bytes of an existing file.
+    fn get_file_length(&self, name: &str) -> io::Result<u64> {
+        self.open_file(name)?.get_length()
+    }
     /// Lists the names of the regular files in ascending order.
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Renames a file atomically, replacing any file named `new_name`.

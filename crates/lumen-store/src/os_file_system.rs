@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fs_err as fs;
 
@@ -103,6 +103,12 @@ impl FileSystem for OsFileSystem {
         Ok(OsFile::new_shared(file, alignment))
     }
 
+    /// A directory entry on Windows can have an outdated length.
+    #[cfg(unix)]
+    fn get_file_length(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.directory.join(name))?.len())
+    }
+
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(self.get_directory()?)? {
@@ -140,6 +146,8 @@ struct OsFile {
     file: fs::File,
     /// What the offset, length and buffer of a read must be multiples of, if it bypasses the page cache.
     direct_alignment: Option<usize>,
+    /// The ID of `file`, from the first [`File::check_link`].
+    file_id: OnceLock<Option<FileId>>,
 }
 
 impl OsFile {
@@ -147,6 +155,7 @@ impl OsFile {
         Arc::new(Self {
             file,
             direct_alignment,
+            file_id: OnceLock::new(),
         })
     }
 
@@ -227,7 +236,11 @@ impl File for OsFile {
     }
 
     fn check_link(&self) -> io::Result<()> {
-        if !platform::is_linked(&self.file)? {
+        let file_id = (self.file_id).get_or_init(|| platform::get_file_id(self.file.file()).ok());
+        let has_same_id =
+            file_id.is_some() && *file_id == platform::get_path_id(self.file.path()).ok();
+        // Some file systems change the ID of an open file.
+        if !has_same_id && !platform::is_linked(&self.file)? {
             let path = self.file.path().display();
             return Err(io::Error::other(format!("{path} was removed or replaced")));
         }

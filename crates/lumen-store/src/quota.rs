@@ -58,7 +58,7 @@ pub(crate) fn measure_other_files(file_system: &dyn FileSystem) -> io::Result<u6
     });
     // A temporary file can disappear after the listing.
     Ok(other_names
-        .filter_map(|name| file_system.open_file(name).ok()?.get_length().ok())
+        .filter_map(|name| file_system.get_file_length(name).ok())
         .sum())
 }
 

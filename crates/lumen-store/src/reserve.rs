@@ -155,9 +155,7 @@ impl Store {
     fn measure_usable_bytes(&self) -> io::Result<u64> {
         let file_system = &*self.log_files.file_system;
         let _guard = BORROWING_LOCK.lock();
-        let reserve_bytes = (file_system.open_file(RESERVE_NAME))
-            .and_then(|file| file.get_length())
-            .unwrap_or(0);
+        let reserve_bytes = file_system.get_file_length(RESERVE_NAME).unwrap_or(0);
         Ok(file_system.get_free_bytes()?.saturating_add(reserve_bytes))
     }
 
@@ -256,9 +254,12 @@ impl Store {
         drop(catalog);
         let target_bytes = max_bytes.min(required_bytes + required_bytes / GROWTH_DIVISOR);
         let file_system = &*self.log_files.file_system;
-        let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
-        let length = reserve.get_length()?;
+        let length = match file_system.get_file_length(RESERVE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            result => result?,
+        };
         if length < required_bytes.min(max_bytes) {
+            let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
             match reserve.allocate_space(target_bytes) {
                 // The file system cannot preallocate, so free space replaces the file here too.
                 Err(error) if !is_space_error(&error) => max_bytes = length,
@@ -269,7 +270,7 @@ impl Store {
                 Ok(()) => {}
             }
         } else if length > max_bytes || record_bytes == 0 && length > target_bytes {
-            reserve.set_length(target_bytes)?;
+            (file_system.open_file(RESERVE_NAME)?).set_length(target_bytes)?;
         }
         if required_bytes > max_bytes && file_system.get_free_bytes()? < required_bytes - max_bytes
         {
