@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_zebra::{SigningKey, VerificationKey};
+use ed25519_zebra::{SigningKey, VerificationKey, batch};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerId, PublicKey};
@@ -75,6 +77,25 @@ fn clear_sign_bit(mut encoding: [u8; 32]) -> [u8; 32] {
     encoding
 }
 
+/// Gives the result of [`PublicKey::verify_message`] for each key, message and signature. If all are valid,
+/// one equation shows that, at about half of the cost.
+pub fn verify_messages(context: &[u8], items: &[(PublicKey, [u8; 32], Signature)]) -> Vec<bool> {
+    let is_batch_valid = items.len() > 1 && !items.iter().any(|item| item.0.has_small_order()) && {
+        // The coefficients derive from every input, so a signer cannot choose inputs that cancel each other.
+        let (mut verifier, mut transcript) = (batch::Verifier::new(), blake3::Hasher::new());
+        for (key, message, signature) in items {
+            transcript.update([key.0, *message, signature.0[0], signature.0[1]].as_flattened());
+            let message = [context, message].concat();
+            verifier.queue((key.0.into(), (*signature).into(), &message));
+        }
+        let rng = ChaCha12Rng::from_seed(transcript.update(context).finalize().into());
+        verifier.verify(rng).is_ok()
+    };
+    Vec::from_iter(items.iter().map(|(key, message, signature)| {
+        is_batch_valid || key.verify_message(context, message, *signature)
+    }))
+}
+
 impl PublicKey {
     /// Checks a signature made by [`SecretKey::sign_message`]. A small-order key never verifies.
     pub fn verify_message(&self, context: &[u8], message: &[u8], signature: Signature) -> bool {
@@ -88,4 +109,22 @@ impl PublicKey {
     pub fn has_small_order(&self) -> bool {
         SMALL_ORDER_Y_ENCODINGS.contains(&clear_sign_bit(self.0))
     }
+}
+
+#[test]
+fn each_message_of_a_batch_gets_its_own_verdict() {
+    let sign_message = |seed| {
+        let key = SecretKey::from_bytes([seed; 32]);
+        let signature = key.sign_message(b"context", &[seed; 32]);
+        (key.public_key(), [seed; 32], signature)
+    };
+    let mut items = [1, 2, 3].map(sign_message);
+    assert_eq!(verify_messages(b"context", &items), [true; 3]);
+    assert_eq!(verify_messages(b"other", &items), [false; 3]);
+    items[1].1[0] ^= 1;
+    assert_eq!(verify_messages(b"context", &items), [true, false, true]);
+    // This satisfies the ZIP-215 equation for any message.
+    let identity = EIGHT_TORSION[0].compress().to_bytes();
+    items[1] = (PublicKey(identity), [0; 32], Signature([identity, [0; 32]]));
+    assert_eq!(verify_messages(b"context", &items), [true, false, true]);
 }

@@ -17,7 +17,7 @@ mod verification;
 
 pub use address::{Address, AddressRange, RING_LENGTH};
 pub use identifier::{IdPrefix, ParseIdentifierError, PeerId, PublicKey, RecordId};
-pub use key::{SecretKey, Signature};
+pub use key::{SecretKey, Signature, verify_messages};
 #[doc(hidden)]
 pub use multiscalar::is_small_order_sum;
 pub use problem::Problem;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{RecordError, VerifiedRecord, verify_batch};
+use lumen_core::{MAX_RECORD_BYTES, RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, Store, StoreError};
 use tokio::sync::Notify;
 
@@ -14,8 +14,10 @@ use crate::disk_monitor::DiskMonitor;
 use crate::services::Services;
 use crate::slice::SliceManager;
 
-/// Up to this many records are verified without a switch to a compute thread.
-const MAX_INLINE_RECORD_COUNT: usize = 4;
+/// A batch within these limits takes about 1 ms at most, and is verified without a switch to a compute
+/// thread, which usually has to be started.
+pub(crate) const MAX_INLINE_RECORD_COUNT: usize = 32;
+const MAX_INLINE_BYTES: usize = 4 * MAX_RECORD_BYTES;
 /// Smaller batch equations cost more per record.
 const MIN_JOB_RECORD_COUNT: usize = 512;
 /// Larger batch equations gain nothing, and one forged record makes its whole job slow.
@@ -101,7 +103,9 @@ pub(crate) async fn verify_records(
     services: &Services,
     records: Vec<Bytes>,
 ) -> Vec<Result<VerifiedRecord, RecordError>> {
-    if records.len() <= MAX_INLINE_RECORD_COUNT {
+    if records.len() <= MAX_INLINE_RECORD_COUNT
+        && records.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_BYTES
+    {
         return verify_batch(records);
     }
     let job_count = (records.len() / MIN_JOB_RECORD_COUNT)

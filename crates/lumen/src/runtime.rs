@@ -18,8 +18,9 @@ const MAX_TASK_THREADS: usize = 4;
 /// The disk threads beyond those that durable writes can occupy. Further jobs wait in a queue.
 const MAX_DISK_THREADS: usize = 64;
 const MAX_DISK_THREADS_PER_CORE: usize = 16;
-/// Idle threads take jobs in turn, so a longer timeout lets rare periodic jobs keep several alive.
-const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the interval at which a holder stores pushes. Idle threads take jobs in turn, so a longer
+/// timeout lets rare jobs keep several alive.
+const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The number of cores on which this process may run.
 pub fn get_core_count() -> usize {

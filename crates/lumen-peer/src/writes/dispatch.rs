@@ -193,7 +193,7 @@ async fn try_run_attempt(
     finished_ids: &mut BTreeSet<IdPrefix>,
 ) -> Result<(), StoreError> {
     let _permit = writes.attempt_permits.acquire().await;
-    let batch = read_batch(&writes.services, ids).await?;
+    let batch = read_batch(writes, ids).await?;
     let record_count = batch.ids.len();
     let mut attempt = WriteAttempt::start(writes, holders, temporary_holders, batch);
     let publish_replicas = |attempt: &WriteAttempt| {

@@ -9,6 +9,7 @@ use lumen_net::{LoadPermit, Priority};
 use lumen_store::StoreError;
 use tokio::time::Instant;
 
+use super::Writes;
 use super::message::{MAX_REQUEST_RECORD_COUNT, MAX_SHORT_BATCH_BYTES, WriteBatch};
 use crate::membership::{Freshness, Holders};
 use crate::services::Services;
@@ -137,9 +138,15 @@ pub(super) fn split_by_size(
 
 /// Reads records from the store, omitting damaged and unreadable ones.
 pub(super) async fn read_batch(
-    services: &Services,
+    writes: &Writes,
     ids: Vec<IdPrefix>,
 ) -> Result<WriteBatch, StoreError> {
+    let services = &writes.services;
+    if let Some(records) = writes.recent_records.take_records(&ids)
+        && ids.iter().all(|id| services.store.is_own_record(id))
+    {
+        return Ok(WriteBatch::from_records(records));
+    }
     services
         .run_store_job(move |store| {
             store

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, IdPrefix, Record, SecretKey, Signature};
+use lumen_core::{AddressRange, IdPrefix, Record, SecretKey, Signature, verify_messages};
 use lumen_net::{BackoffNotice, encode_batch};
 use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Replica;
@@ -132,11 +132,25 @@ impl Acknowledgement {
         }
     }
 
-    /// Whether the replica signed exactly the `ids` at `indices`, with its ballot and `nonce`.
-    pub fn verify(&self, nonce: &AttemptNonce, ids: &[IdPrefix], indices: &[usize]) -> bool {
-        let digest = compute_digest(&self.replica.machine_id, &self.ballot, nonce, ids, indices);
-        let key = self.replica.peer_id.public_key();
-        key.verify_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes(), self.signature)
+    /// Retains the `acknowledgements` whose replicas signed exactly the records that their bitmaps name,
+    /// with their ballots and `nonce`. The request had the `ids` at `request_indices`.
+    pub(super) fn retain_valid(
+        acknowledgements: &mut Vec<Self>,
+        nonce: &AttemptNonce,
+        ids: &[IdPrefix],
+        request_indices: &[usize],
+    ) {
+        let items = Vec::from_iter(acknowledgements.iter().map(|acknowledgement| {
+            let Self {
+                replica, ballot, ..
+            } = acknowledgement;
+            let indices = acknowledgement.select_indices(request_indices);
+            let digest = compute_digest(&replica.machine_id, ballot, nonce, ids, &indices);
+            let key = replica.peer_id.public_key();
+            (key, digest.into(), acknowledgement.signature)
+        }));
+        let mut verdicts = verify_messages(ACKNOWLEDGEMENT_CONTEXT, &items).into_iter();
+        acknowledgements.retain(|_| verdicts.next() == Some(true));
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -302,19 +316,38 @@ mod tests {
         )
     }
 
+    /// Whether `acknowledgement` counts for the `ids` at `indices`.
+    fn is_valid(
+        acknowledgement: &Acknowledgement,
+        nonce: &AttemptNonce,
+        ids: &[IdPrefix],
+        indices: &[usize],
+    ) -> bool {
+        let mut list = vec![acknowledgement.clone(); 2];
+        list[0].bitmap = encode_bitmap(indices);
+        list[1].bitmap = encode_bitmap(indices);
+        Acknowledgement::retain_valid(&mut list, nonce, ids, &Vec::from_iter(0..ids.len()));
+        !list.is_empty()
+    }
+
     #[test]
     fn signature_is_bound_to_nonce_records_ballot_and_machine() {
         let ids = create_ids(0..3);
         let mut acknowledgement = sign_ids(&ids, &[0, 2]);
-        assert!(acknowledgement.verify(&NONCE, &ids, &[0, 2]));
-        assert!(!acknowledgement.verify(&[8; 16], &ids, &[0, 2]));
-        assert!(!acknowledgement.verify(&NONCE, &ids, &[0, 1, 2]));
-        assert!(!acknowledgement.verify(&NONCE, &create_ids(1..4), &[0, 2]));
+        assert!(is_valid(&acknowledgement, &NONCE, &ids, &[0, 2]));
+        assert!(!is_valid(&acknowledgement, &[8; 16], &ids, &[0, 2]));
+        assert!(!is_valid(&acknowledgement, &NONCE, &ids, &[0, 1, 2]));
+        assert!(!is_valid(
+            &acknowledgement,
+            &NONCE,
+            &create_ids(1..4),
+            &[0, 2]
+        ));
         let mut restamped = acknowledgement.clone();
         restamped.ballot.incarnation += 1;
-        assert!(!restamped.verify(&NONCE, &ids, &[0, 2]));
+        assert!(!is_valid(&restamped, &NONCE, &ids, &[0, 2]));
         acknowledgement.replica.machine_id = "b".into();
-        assert!(!acknowledgement.verify(&NONCE, &ids, &[0, 2]));
+        assert!(!is_valid(&acknowledgement, &NONCE, &ids, &[0, 2]));
     }
 
     #[test]
@@ -323,7 +356,12 @@ mod tests {
         let acknowledgement = sign_ids(&create_ids(forwarded), &[1, 2]).renumber_bitmap(&forwarded);
         let indices = acknowledgement.select_indices(&Vec::from_iter(0..20));
         assert_eq!(indices, [9, 17]);
-        assert!(acknowledgement.verify(&NONCE, &create_ids(0..20), &indices));
+        assert!(is_valid(
+            &acknowledgement,
+            &NONCE,
+            &create_ids(0..20),
+            &indices
+        ));
     }
 
     #[test]

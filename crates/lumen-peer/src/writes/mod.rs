@@ -26,6 +26,7 @@ mod push_buffer;
 mod pushes;
 mod queue;
 mod quorum_polling;
+mod recent_records;
 mod refetch;
 mod replica;
 mod restoration;
@@ -173,6 +174,7 @@ pub(crate) struct Writes {
     signing_clock: Mutex<SigningClock>,
     queue: Mutex<WriteQueue>,
     queue_changed: Notify,
+    recent_records: recent_records::RecentRecords,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
     copy_deadlines: copy_deadlines::CopyDeadlines,
@@ -206,6 +208,7 @@ impl Writes {
             signing_clock: Mutex::default(),
             queue: Mutex::default(),
             queue_changed: Notify::new(),
+            recent_records: Default::default(),
             retry_needed: Notify::new(),
             copy_deadlines: Default::default(),
             push_queues: PushQueues::default(),

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{PeerId, Record};
+use lumen_net::get_next_tick;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::arrivals::Arrivals;
 use crate::membership::PeerRecord;
@@ -17,6 +18,7 @@ use crate::membership::PeerRecord;
 const MIN_RECEIVER_DELAY: Duration = Duration::from_secs(1);
 const RECEIVER_DELAY_DIVISOR: u32 = 4;
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The records that wait for each holder.
 #[derive(Default)]
@@ -34,35 +36,63 @@ pub(super) struct PushQueue {
 /// The pushed records that are not stored yet.
 #[derive(Default)]
 pub(super) struct PushBuffer {
-    /// Unverified records, and their total size.
-    content: Mutex<(Vec<Bytes>, usize)>,
+    content: Mutex<Option<BufferedRecords>>,
     became_nonempty: Notify,
+}
+
+struct BufferedRecords {
+    unverified: Vec<Bytes>,
+    byte_count: usize,
+    created_at: Instant,
 }
 
 impl PushBuffer {
     /// Returns false, and adds nothing, if `records` do not fit.
     pub fn try_add_records(&self, records: &[Bytes]) -> bool {
-        let (buffered, byte_count) = &mut *self.content.lock();
-        let new_byte_count = *byte_count + records.iter().map(Bytes::len).sum::<usize>();
-        if new_byte_count > MAX_BUFFERED_BYTES {
+        let mut content = self.content.lock();
+        let buffered = content.get_or_insert_with(|| {
+            self.became_nonempty.notify_one();
+            BufferedRecords {
+                unverified: Vec::new(),
+                byte_count: 0,
+                created_at: Instant::now(),
+            }
+        });
+        let byte_count = buffered.byte_count + records.iter().map(Bytes::len).sum::<usize>();
+        if byte_count > MAX_BUFFERED_BYTES {
             return false;
         }
-        if buffered.is_empty() {
-            self.became_nonempty.notify_one();
-        }
-        buffered.extend_from_slice(records);
-        *byte_count = new_byte_count;
+        buffered.unverified.extend_from_slice(records);
+        buffered.byte_count = byte_count;
         true
+    }
+
+    /// Empties the buffer, unless it has more than `max_record_count` records.
+    pub fn take_records(&self, max_record_count: usize) -> Vec<Bytes> {
+        let content =
+            (self.content.lock()).take_if(|buffered| buffered.unverified.len() <= max_record_count);
+        content.map_or_else(Vec::new, |buffered| buffered.unverified)
     }
 
     /// Waits until the oldest record is due, and empties the buffer.
     pub async fn take_batch(&self, arrivals: &Arrivals) -> Vec<Bytes> {
-        self.became_nonempty.notified().await;
-        let started_at = Instant::now();
-        sleep(MIN_RECEIVER_DELAY).await;
-        while started_at.elapsed() < arrivals.get_push_delay() / RECEIVER_DELAY_DIVISOR {
-            sleep(MIN_RECEIVER_DELAY).await;
+        loop {
+            let created_at = (self.content.lock().as_ref()).map(|buffered| buffered.created_at);
+            let Some(created_at) = created_at else {
+                self.became_nonempty.notified().await;
+                continue;
+            };
+            let delay = MIN_RECEIVER_DELAY.max(arrivals.get_push_delay() / RECEIVER_DELAY_DIVISOR);
+            if created_at.elapsed() >= delay {
+                return self.take_records(usize::MAX);
+            }
+            wait_for_next_check(created_at + delay).await;
         }
-        std::mem::take(&mut *self.content.lock()).0
     }
+}
+
+/// Waits until `deadline`, or until the next of the ticks on which an idle peer wakes anyway. The deadline
+/// can then be earlier, because the write rate has risen.
+pub(super) async fn wait_for_next_check(deadline: Instant) {
+    sleep_until(deadline.min(get_next_tick(Instant::now(), CHECK_INTERVAL))).await
 }

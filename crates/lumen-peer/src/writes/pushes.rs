@@ -4,20 +4,17 @@
 //! and the receiver collects messages, which then share a verification and an fsync.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lumen_core::Record;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::Writes;
 use super::client::{WriteRequestHead, is_avoided};
 use super::message::{EncodedBatch, MAX_SHORT_BATCH_BYTES, ReceiverRole, count_record_bytes};
-use super::push_buffer::PushQueue;
+use super::push_buffer::{PushQueue, wait_for_next_check};
 use super::timing::{ATTEMPT_TIMEOUT, ROUND_TRIP_TIME};
 use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
-
-const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Sends `records` to `holder` in a short batch with others, once that is full or due.
 pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, records: Vec<Record>) {
@@ -44,11 +41,14 @@ pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, recor
 /// Sends the queues that are due. The delay shrinks while they wait if the write rate rises.
 pub(super) async fn run_push_sending_loop(writes: Arc<Writes>) {
     let (queues, arrivals) = (&writes.push_queues.queues, &writes.ingest.arrivals);
+    let find_oldest_time = || queues.lock().values().map(|queue| queue.created_at).min();
     loop {
         writes.push_queues.became_nonempty.notified().await;
-        while !queues.lock().is_empty() {
-            sleep((arrivals.get_push_delay() / 4).clamp(ROUND_TRIP_TIME, MAX_CHECK_INTERVAL)).await;
-            let delay = arrivals.get_push_delay();
+        while let Some(created_at) = find_oldest_time() {
+            let min_deadline = Instant::now() + ROUND_TRIP_TIME;
+            wait_for_next_check(min_deadline.max(created_at + arrivals.get_push_delay())).await;
+            // Queues that are almost due share the wake-up.
+            let delay = arrivals.get_push_delay() * 7 / 8;
             for (_, queue) in
                 (queues.lock()).extract_if(.., |_, it| it.created_at.elapsed() >= delay)
             {

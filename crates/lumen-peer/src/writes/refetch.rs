@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use lumen_core::{IdPrefix, Record, VerifiedRecord};
+use lumen_net::sleep_until_tick;
 use lumen_store::{Store, StoreError};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::ingest::{Ingest, IngestSource};
 use crate::reads::{ListQuery, Reads, list_records};
@@ -33,7 +34,7 @@ pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
     let mut absent_ids = VecDeque::new();
     let (mut previous_counts, mut interval, mut ended_at) = (None, MIN_INTERVAL, Instant::now());
     loop {
-        sleep(MIN_INTERVAL).await;
+        sleep_until_tick(MIN_INTERVAL).await;
         let store = ingest.services.store.get_statistics();
         let missing_count = store.missing_saved_record_count + store.missing_pending_record_count;
         if missing_count == 0 || ingest.services.network.is_paused() {

@@ -17,7 +17,7 @@ use super::message::{
 };
 use super::timing::ATTEMPT_TIMEOUT;
 use super::{Writes, get_allowance_bytes};
-use crate::ingest::verify_records;
+use crate::ingest::{MAX_INLINE_RECORD_COUNT, verify_records};
 
 /// Charged against the incoming budget for each ID of an offer, whose record is read from the disk.
 const OFFERED_RECORD_BYTES: usize = MAX_BATCH_BYTES / MAX_REQUEST_RECORD_COUNT;
@@ -84,16 +84,23 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     if encoded.is_empty() {
         return Ok(());
     }
+    let mut pushed = Vec::new();
     if matches!(&header.content, WriteContent::Inline(body) if body.is_short()) {
         writes.ingest.arrivals.count_short_write();
         if matches!(header.role, ReceiverRole::Push) && writes.push_buffer.try_add_records(&encoded)
         {
             return Ok(());
         }
+        // These share the verification and the fsyncs of the request.
+        if !matches!(header.role, ReceiverRole::TemporaryHolder) {
+            let max_record_count = MAX_INLINE_RECORD_COUNT.saturating_sub(encoded.len());
+            pushed = writes.push_buffer.take_records(max_record_count);
+        }
     }
-    let (batch, records) = verify_all_records(writes, encoded).await?;
+    let (batch, records) = verify_request(writes, encoded, pushed).await?;
+    let record_count = batch.ids.len();
     let work = async {
-        let stored_indices = match header.role {
+        let mut stored_indices = match header.role {
             // A peer that has left hands nothing off.
             ReceiverRole::TemporaryHolder => match writes.repair.acquire_append_guard().await {
                 Some(_guard) => store_records(writes, records, AddressRange::FULL).await,
@@ -101,6 +108,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
             },
             _ => store_records(writes, records, writes.slice.get_slice().range()).await,
         };
+        stored_indices.retain(|&index| index < record_count);
         drop(reservation);
         (writes.services.network.load()).add_service_time(received_at.elapsed(), content_bytes);
         stored_indices
@@ -133,14 +141,18 @@ pub(super) async fn acknowledge_work(
     ids: &[IdPrefix],
     work: impl Future<Output = Vec<usize>>,
 ) -> Acknowledgement {
-    let ranges = list_ballot_ranges(ids);
+    let mut ranges = list_ballot_ranges(ids);
     // The ballot covers each history whole, so that the author learns how far it extends.
     let extents = writes.services.voting.read_state(|state| {
         let extents = state.ledger().histories().iter().map(|(extent, _)| extent);
         Vec::from_iter(extents.filter(|extent| ranges.iter().any(|it| it.overlaps(*extent))))
     });
-    let open_ballot =
-        (writes.services.voting).open_ballot(&merge_ranges([ranges, extents].concat()));
+    ranges.retain(|range| !extents.iter().any(|extent| extent.contains_range(*range)));
+    ranges.extend(extents);
+    if ranges.len() > 1 {
+        ranges = merge_ranges(ranges);
+    }
+    let open_ballot = writes.services.voting.open_ballot(&ranges);
     let indices = work.await;
     (writes
         .services
@@ -201,18 +213,28 @@ async fn decode_records(
     Ok(encoded)
 }
 
-/// Fails on any invalid record, because an honest sender has verified them all.
-async fn verify_all_records(
+/// Returns the batch of `encoded`, and its records followed by the valid ones of `pushed`. Fails on any
+/// invalid record in `encoded`, because an honest sender has verified them all.
+async fn verify_request(
     writes: &Writes,
-    encoded: Vec<Bytes>,
+    mut encoded: Vec<Bytes>,
+    pushed: Vec<Bytes>,
 ) -> Result<(WriteBatch, Vec<VerifiedRecord>), NetError> {
-    let records: Result<Vec<_>, _> = verify_records(&writes.services, encoded)
-        .await
-        .into_iter()
-        .collect();
-    let records = records.map_err(|error| NetError::Protocol(error.to_string()))?;
+    let record_count = encoded.len();
+    encoded.extend(pushed);
+    let mut results = verify_records(&writes.services, encoded).await;
+    let pushed = results.split_off(record_count).into_iter().flatten();
+    let mut records = match Result::<Vec<_>, _>::from_iter(results) {
+        Ok(records) => records,
+        Err(error) => {
+            let pushed = Vec::from_iter(pushed.map(|record| record.bytes().clone()));
+            writes.push_buffer.try_add_records(&pushed);
+            return Err(NetError::Protocol(error.to_string()));
+        }
+    };
     let batch =
         WriteBatch::from_records(records.iter().map(|record| Record::clone(record)).collect());
+    records.extend(pushed);
     Ok((batch, records))
 }
 

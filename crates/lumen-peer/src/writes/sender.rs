@@ -131,21 +131,23 @@ impl BatchSender {
     /// Counts the response to a request for the records at `request_indices`. Only peers from the
     /// own look-ups count, so a coordinator cannot invent replicas. Only the author verifies signatures.
     pub fn count_response(&self, response: ReceiverResponse, request_indices: &[usize]) {
-        for acknowledgement in response.into_acknowledgements() {
-            let is_known = self.find_signer(&acknowledgement.replica).is_some();
-            let indices = acknowledgement.select_indices(request_indices);
-            if !is_known && let Some(&index) = indices.first() {
+        let mut acknowledgements = response.into_acknowledgements();
+        let is_unknown = |it: &mut Acknowledgement| self.find_signer(&it.replica).is_none();
+        for unknown in acknowledgements.extract_if(.., is_unknown) {
+            if let Some(&index) = unknown.select_indices(request_indices).first() {
                 (self.writes.services.membership)
                     .invalidate_holders(self.batch.ids[index].address());
             }
-            if is_known
-                && self.is_current()
-                && !self.is_finished()
-                && (self.is_coordinator()
-                    || acknowledgement.verify(&self.nonce, &self.batch.ids, &indices))
-            {
-                self.add_acknowledgement(acknowledgement, request_indices);
-            }
+        }
+        if !self.is_current() || self.is_finished() {
+            return;
+        }
+        if !self.is_coordinator() {
+            let ids = &self.batch.ids;
+            Acknowledgement::retain_valid(&mut acknowledgements, &self.nonce, ids, request_indices);
+        }
+        for acknowledgement in acknowledgements {
+            self.add_acknowledgement(acknowledgement, request_indices);
         }
     }
 

@@ -173,6 +173,9 @@ async fn save_records(
         .accept_records(verified, IngestSource::Client)
         .await?;
     drop(append_guard);
+    let _recent_records = writes
+        .recent_records
+        .add_request(ingested.iter().flatten().map(|it| &*it.record));
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
     (writes.copy_deadlines).add_request(started_at, waiters.list_records());
     let mut results: Vec<PeerWriteResult> = ingested
