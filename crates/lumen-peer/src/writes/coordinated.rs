@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::FutureExt;
 use futures::future::{BoxFuture, abortable, join_all, join3};
 use lumen_core::ChunkState;
-use lumen_net::NetError;
+use lumen_net::{NetError, RetryClass};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -44,8 +44,11 @@ impl BatchSender {
     /// the author's fan-out limits the concurrent requests to such a holder.
     fn needs_avoided_holder(&self, indices: &[usize]) -> bool {
         let is_avoided = |peer: &Arc<PeerRecord>| is_avoided(&self.writes.services, peer);
+        if self.batch.is_short() {
+            return false;
+        }
         let mut holders = self.rank_recipients(indices, false);
-        !self.batch.is_short() && holders.iter().any(is_avoided) && {
+        holders.iter().any(is_avoided) && {
             let needed = (self.tally.lock()).select_holders(indices, &mut holders, &[], |_| false);
             needed.iter().any(is_avoided)
         }
@@ -109,6 +112,7 @@ impl BatchSender {
         let is_repeated = |&index: &usize| self.writes.lacks_only_quorum(&self.batch.ids[index]);
         let delivery = match !coordinators.is_empty() && indices.iter().any(is_repeated) {
             true => DeliveryState::Repeated,
+            false if max_coordinator_count < MAX_COORDINATOR_COUNT => DeliveryState::Coordinated,
             false => DeliveryState::First,
         };
         requests.push(async move { self.send_directly(&indices, delivery).await }.boxed());
@@ -200,6 +204,14 @@ impl BatchSender {
                     max_coordinator_count - 1
                 }
             };
+            if remaining_count > 0 {
+                (writes
+                    .services
+                    .network
+                    .load()
+                    .wait_for_retry(RetryClass::Foreground, 1))
+                .await;
+            }
             (self.assign_records(indices.clone(), &coordinators[1..], remaining_count)).await;
             if self.tally.lock().lack_only_quorum(indices) {
                 request_handle.abort();

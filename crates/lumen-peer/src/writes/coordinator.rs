@@ -1,6 +1,7 @@
 //! The coordinator's side of a write: it runs the fan-out for the author, and relays the acknowledgements.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::future::join;
@@ -8,13 +9,16 @@ use futures::{FutureExt, StreamExt};
 use lumen_core::PeerId;
 use lumen_net::FrameSender;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 use super::Writes;
 use super::fan_out::DeliveryState;
 use super::message::{Acknowledgement, ReceiverResponse, RequestHeader, WriteBatch, WriteContent};
 use super::sender::BatchSender;
 use super::timing::SHORT_REQUEST_TIMEOUT;
+
+/// The response to an exchange is then sent with the acknowledgements so far, and later ones are of no use.
+const EXCHANGE_FAN_OUT_TIMEOUT: Duration = SHORT_REQUEST_TIMEOUT.checked_div(2).unwrap();
 
 /// Sends `batch` to the other holders while `storing` makes it durable here.
 pub(super) async fn coordinate_write(
@@ -52,7 +56,11 @@ pub(super) async fn coordinate_write(
     let storing = storing.shared();
     let sending = async {
         let own_work = Some(storing.clone().boxed());
-        (sender.run_fan_out(indices, DeliveryState::First, own_work)).await;
+        let fan_out = sender.run_fan_out(indices, DeliveryState::First, own_work);
+        match sender.is_exchange_coordinator {
+            true => drop(timeout(EXCHANGE_FAN_OUT_TIMEOUT, fan_out).await),
+            false => fan_out.await,
+        }
         relay.close_channel();
     };
     let relaying = relay_acknowledgements(sender, header, acknowledgements, frame_sender);
@@ -80,8 +88,8 @@ async fn relay_acknowledgements(
         {}
         return;
     }
-    let (mut collected, deadline) = (Vec::new(), Instant::now() + SHORT_REQUEST_TIMEOUT / 2);
-    while let Ok(Some(acknowledgement)) = timeout_at(deadline, acknowledgements.next()).await {
+    let mut collected = Vec::new();
+    while let Some(acknowledgement) = acknowledgements.next().await {
         collected.push(acknowledgement);
         if sender.tally.lock().is_batch_saved() {
             acknowledgements.close();

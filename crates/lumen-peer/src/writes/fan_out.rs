@@ -2,7 +2,7 @@
 //!
 //! All voters are asked at once, so the fastest quorum decides the latency. A busy peer starts with
 //! a quorum and one spare. If too few respond, other holders are asked, and then temporary holders, until
-//! the records are on 3 other machines.
+//! the records are on 3 other machines. Each request that a failure or a silence causes needs the retry budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_core::PeerId;
-use lumen_net::NetError;
+use lumen_net::{NetError, RetryClass};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::client::is_avoided;
 use super::eligibility::{can_store, may_accept};
@@ -38,8 +38,10 @@ const MAX_SELECTION_COUNT: usize = 16;
 /// What the holders may have of the records.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum DeliveryState {
-    /// Nothing, or what a coordinator of this attempt has sent them.
+    /// Nothing.
     First,
+    /// What a late or failed coordinator of this attempt has sent them. Every request is then a retry.
+    Coordinated,
     /// What an earlier attempt has sent them.
     Repeated,
 }
@@ -93,6 +95,7 @@ impl BatchSender {
             .starts_minimal
             .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(&writes.services));
         let mut needs_spare = minimal_until.is_some() && needs_push;
+        let mut is_retry = delivery == DeliveryState::Coordinated;
         if minimal_until.is_some() {
             self.sort_by_request_cost(&mut unasked);
         }
@@ -102,12 +105,26 @@ impl BatchSender {
                 self.select_recipients(indices, candidates, awaited, minimal_until.is_none())
             };
             let mut recipients = select(&awaited);
-            if std::mem::take(&mut needs_spare) {
+            let load = writes.services.network.load();
+            // Peers with a backlog are selected last, so the spare would have one too.
+            if std::mem::take(&mut needs_spare)
+                && !(recipients.iter()).any(|it| load.is_peer_busy(&it.peer.peer_id()))
+            {
                 let others = recipients.iter().skip(1).map(|it| it.peer.clone());
                 recipients.extend(select(&[awaited.clone(), others.collect()].concat()));
             }
             for _ in 0..std::mem::take(&mut extra_selection_count) {
                 recipients.extend(select(&[]));
+            }
+            let is_granted =
+                |_: &&Recipient| !is_retry || load.try_retry(RetryClass::Foreground, 1);
+            let postponed = recipients.split_off(recipients.iter().take_while(is_granted).count());
+            let needs_budget = !postponed.is_empty();
+            for recipient in postponed.into_iter().rev() {
+                match recipient.is_temporary {
+                    true => unasked_temporary.insert(0, recipient.peer),
+                    false => unasked.insert(0, recipient.peer),
+                }
             }
             for recipient in recipients {
                 asked_at = Instant::now();
@@ -120,7 +137,8 @@ impl BatchSender {
                 });
             }
             // The list is expensive, and the awaited peers probably complete the quorum.
-            let missing_voters = match minimal_until.is_some() && !awaited.is_empty() {
+            let is_saved = self.tally.lock().is_batch_saved();
+            let missing_voters = match is_saved || minimal_until.is_some() && !awaited.is_empty() {
                 true => BTreeMap::new(),
                 false => self.tally.lock().list_missing_voters(indices),
             };
@@ -145,7 +163,7 @@ impl BatchSender {
             needs_search &= !awaited.is_empty();
             // An author's attempt that fails, as under congestion, thus costs half of the datagrams.
             let is_push_due = |&index: &usize| match minimal_until {
-                Some(_) => self.tally.lock().is_batch_saved(),
+                Some(_) => is_saved,
                 None => self.is_coordinator() || self.tally.lock().is_replicated(index),
             };
             if needs_push && indices.iter().any(is_push_due) {
@@ -153,10 +171,7 @@ impl BatchSender {
                 self.start_pushes(&unasked, indices).await;
             }
             // Retransmissions to the late voters would add to a congestion.
-            if self.is_exchange_coordinator
-                && minimal_until.is_none()
-                && self.tally.lock().is_batch_saved()
-            {
+            if self.is_exchange_coordinator && minimal_until.is_none() && is_saved {
                 return;
             }
             // While no holder has responded, congestion is the more likely cause.
@@ -166,7 +181,7 @@ impl BatchSender {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
             }) + get_saturation_margin(&writes.services);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
-            let can_park = delivery == DeliveryState::First
+            let can_park = delivery != DeliveryState::Repeated
                 && !self.is_coordinator()
                 && awaited.is_empty()
                 // Such a holder is late because it has asked for a delay.
@@ -176,13 +191,15 @@ impl BatchSender {
             let parking_delay = hedge_delay * if has_response { 1 } else { 2 };
             let event = tokio::select! {
                 biased;
-                event = requests.next() => event,
+                event = requests.next(), if !(needs_budget && requests.is_empty()) => event,
+                () = sleep(HEDGE_DELAY), if needs_budget && !awaited.iter().any(is_silent) && !can_park => continue,
                 () = sleep_until(minimal_until.unwrap_or(asked_at)), if minimal_until.is_some() => {
-                    minimal_until = None;
+                    (minimal_until, is_retry) = (None, true);
                     silent_ids.iter().for_each(|id| writes.late_holders.lock().mark_silent(*id));
                     continue;
                 }
                 () = sleep_until(asked_at + hedge_delay), if awaited.iter().any(is_silent) => {
+                    is_retry = true;
                     for peer in awaited.extract_if(.., |peer| is_silent(peer)) {
                         if first_latency.is_some()
                             && first_ask_times.contains_key(&peer.peer_id())
@@ -221,7 +238,10 @@ impl BatchSender {
                     silent_ids.remove(&peer_id);
                     match result {
                         Ok(()) => first_latency = first_latency.or(get_latency(peer_id)),
-                        Err(error) => report_failure(&writes.services, peer_id, &error),
+                        Err(error) => {
+                            is_retry = true;
+                            report_failure(&writes.services, peer_id, &error)
+                        }
                     }
                 }
                 Some(FanOutEvent::VoterFound(voter)) => {
@@ -287,11 +307,13 @@ impl BatchSender {
         holders
     }
 
-    /// As a sort key, it puts the peers last that are beyond their download limits, or slow for this batch.
+    /// As a sort key, it puts the peers last that are beyond their download limits, have a backlog, or are
+    /// slow for this batch.
     pub(super) fn rate_downlink(&self, peer: &PeerRecord) -> (bool, Option<Instant>) {
         let slow_time = (self.writes.slow_receivers.lock()).get_slow_time(peer.peer_id());
+        let services = &self.writes.services;
         (
-            is_avoided(&self.writes.services, peer),
+            is_avoided(services, peer) || services.network.load().is_peer_busy(&peer.peer_id()),
             slow_time.filter(|_| !self.batch.is_short()),
         )
     }

@@ -39,6 +39,7 @@ mod sync_stream;
 mod transport;
 mod voting_costs;
 mod withdrawal;
+mod write_costs;
 mod write_hedging;
 mod write_obstacles;
 mod write_quorums;
