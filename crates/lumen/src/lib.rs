@@ -6,6 +6,7 @@ pub mod commands;
 pub mod export;
 pub mod platform;
 pub mod runtime;
+mod thread_pool;
 pub mod workload;
 
 pub use lumen_client::{self as client, data_directory, import_log};

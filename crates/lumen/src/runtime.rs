@@ -2,7 +2,7 @@
 
 use std::io;
 use std::num::NonZero;
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
 use futures::future::BoxFuture;
@@ -12,15 +12,13 @@ use lumen_peer::{Clock, MAX_DISK_WRITE_COUNT};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::platform;
+use crate::thread_pool::ThreadPool;
 
 /// Tasks only move bytes; verification, compression and disk access run on other threads.
 const MAX_TASK_THREADS: usize = 4;
 /// The disk threads beyond those that durable writes can occupy. Further jobs wait in a queue.
 const MAX_DISK_THREADS: usize = 64;
 const MAX_DISK_THREADS_PER_CORE: usize = 16;
-/// Longer than the interval at which a holder stores pushes. Idle threads take jobs in turn, so a longer
-/// timeout lets rare jobs keep several alive.
-const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The number of cores on which this process may run.
 pub fn get_core_count() -> usize {
@@ -40,42 +38,44 @@ pub fn limit_allocator_arenas() {
     }
 }
 
-/// Builds the runtime that runs tasks and disk jobs.
+/// Builds the runtime of a command, whose tasks may call `block_in_place`.
 pub fn build_runtime(core_count: usize) -> io::Result<Runtime> {
+    finish_runtime(Builder::new_multi_thread().worker_threads(core_count.min(MAX_TASK_THREADS)))
+}
+
+/// Builds the runtime of a peer. With one core, the calling thread runs all tasks: that scheduler
+/// needs no system call for a new timer, and no second thread to accept an API connection.
+pub fn build_peer_runtime(core_count: usize) -> io::Result<Runtime> {
+    match core_count {
+        1 => finish_runtime(&mut Builder::new_current_thread()),
+        _ => build_runtime(core_count),
+    }
+}
+
+fn finish_runtime(builder: &mut Builder) -> io::Result<Runtime> {
     let origin = Some(tokio::time::Instant::now());
     set_tick_origin(origin);
-    Builder::new_multi_thread()
-        .on_thread_start(move || set_tick_origin(origin))
-        .worker_threads(core_count.min(MAX_TASK_THREADS))
-        .max_blocking_threads(
-            MAX_DISK_WRITE_COUNT + MAX_DISK_THREADS.min(core_count * MAX_DISK_THREADS_PER_CORE),
-        )
-        .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
+    (builder.on_thread_start(move || set_tick_origin(origin)))
         .enable_all()
         .build()
 }
 
-/// Runs tasks and disk jobs on the current runtime, and compute jobs on up to one thread per core.
-/// Job threads start on demand and end when idle.
+/// Runs tasks on the current runtime, and jobs on threads that start on demand and end when idle.
 pub struct ThreadPoolExecutor {
     runtime: Handle,
-    /// Only its blocking pool is used. `None` only during `drop`.
-    compute_pool: Option<Runtime>,
-    compute_thread_count: usize,
+    disk_pool: Arc<ThreadPool>,
+    compute_pool: Arc<ThreadPool>,
 }
 
 impl ThreadPoolExecutor {
     /// Creates the executor. Must be called within a runtime.
-    pub fn new(compute_thread_count: usize) -> io::Result<Self> {
-        let compute_pool = Builder::new_current_thread()
-            .max_blocking_threads(compute_thread_count)
-            .thread_name("compute")
-            .build()?;
-        Ok(Self {
+    pub fn new(core_count: usize) -> Self {
+        let disk_thread_count = MAX_DISK_THREADS.min(core_count * MAX_DISK_THREADS_PER_CORE);
+        Self {
             runtime: Handle::current(),
-            compute_pool: Some(compute_pool),
-            compute_thread_count,
-        })
+            disk_pool: ThreadPool::new("disk", MAX_DISK_WRITE_COUNT + disk_thread_count),
+            compute_pool: ThreadPool::new("compute", core_count),
+        }
     }
 }
 
@@ -85,17 +85,15 @@ impl Executor for ThreadPoolExecutor {
     }
 
     fn spawn_disk_job(&self, job: Job) {
-        self.runtime.spawn_blocking(job);
+        self.disk_pool.spawn_job(job);
     }
 
     fn spawn_compute_job(&self, job: Job) {
-        if let Some(pool) = &self.compute_pool {
-            pool.spawn_blocking(job);
-        }
+        self.compute_pool.spawn_job(job);
     }
 
     fn compute_thread_count(&self) -> usize {
-        self.compute_thread_count
+        self.compute_pool.max_thread_count
     }
 
     fn run_at_low_priority(&self, work: &mut (dyn FnMut() + Send)) {
@@ -111,17 +109,7 @@ impl Executor for ThreadPoolExecutor {
     }
 
     fn is_on_battery(&self) -> BoxFuture<'_, bool> {
-        let job = self.runtime.spawn_blocking(platform::is_on_battery);
-        Box::pin(async { job.await.unwrap_or(false) })
-    }
-}
-
-impl Drop for ThreadPoolExecutor {
-    fn drop(&mut self) {
-        // Dropping a runtime blocks, which panics inside a task.
-        if let Some(pool) = self.compute_pool.take() {
-            pool.shutdown_background();
-        }
+        Box::pin((self as &dyn Executor).run_disk_job(platform::is_on_battery))
     }
 }
 
@@ -165,14 +153,13 @@ fn hash_machine_id(system_id: &str) -> anyhow::Result<String> {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn only_background_work_has_a_low_priority() -> io::Result<()> {
+async fn only_background_work_has_a_low_priority() {
     let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
     let (initial_value, mut background_value) = (get_nice_value(), None);
-    ThreadPoolExecutor::new(1)?
+    ThreadPoolExecutor::new(1)
         .run_at_low_priority(&mut || background_value = Some(get_nice_value()));
     assert_eq!(background_value, Some((initial_value + 10).min(19)));
     assert_eq!(get_nice_value(), initial_value);
-    Ok(())
 }
 
 #[test]
@@ -189,16 +176,19 @@ fn placeholder_machine_ids_are_refused() {
     }
 }
 
-#[test]
-fn stalled_writes_leave_a_thread_for_other_disk_jobs() {
-    let runtime = build_runtime(1).unwrap();
+#[tokio::test]
+async fn stalled_writes_leave_a_thread_for_other_disk_jobs() {
+    let executor = ThreadPoolExecutor::new(1);
     let stall_write = |_| {
         let (sender, receiver) = std::sync::mpsc::channel::<()>();
-        runtime.spawn_blocking(move || receiver.recv());
+        executor.spawn_disk_job(Box::new(move || receiver.recv().unwrap_or_default()));
         sender
     };
     let _senders = Vec::from_iter((0..MAX_DISK_WRITE_COUNT).map(stall_write));
     let (sender, receiver) = std::sync::mpsc::channel();
-    runtime.spawn_blocking(move || sender.send(()));
-    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+    executor.spawn_disk_job(Box::new(move || sender.send(()).unwrap()));
+    assert_eq!(
+        receiver.recv_timeout(std::time::Duration::from_secs(60)),
+        Ok(())
+    );
 }

@@ -25,7 +25,9 @@ pub(super) async fn watch_own_records(peer: &Peer, data_directory: &Path) {
     let mut has_author_replica = false;
     loop {
         if has_author_replica || has_damage(peer) {
-            tokio::task::block_in_place(|| try_invalidate_stamp(data_directory));
+            let directory = data_directory.to_owned();
+            let job = move || try_invalidate_stamp(&directory);
+            tokio::task::spawn_blocking(job).await.ok();
         }
         let deadline = get_next_tick(Instant::now(), DAMAGE_CHECK_INTERVAL);
         let signal = timeout_at(deadline, peer.wait_for_author_replica());

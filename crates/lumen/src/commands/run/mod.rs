@@ -69,7 +69,7 @@ pub(super) async fn run_command(
         .with_context(|| format!("cannot bind --api {api_address}"))?;
     let api_address = replace_wildcard_with_loopback(listener.local_addr()?);
 
-    let executor = Arc::new(ThreadPoolExecutor::new(arguments.get_core_count())?);
+    let executor = Arc::new(ThreadPoolExecutor::new(arguments.get_core_count()));
     let clock = SystemClock {
         offset_us: arguments.clock_offset_ms.unwrap_or(0).saturating_mul(1000),
     };
