@@ -18,12 +18,14 @@ use crate::NetError;
 pub const WIRE_REVISION: u16 = 0;
 
 const FORMAT: Slim = Slim::new().with_header(false);
+/// Saves most messages their reallocations.
+const INITIAL_MESSAGE_BYTES: usize = 256;
 const COMPRESSION_LEVEL: i32 = 1;
 const MAX_DECOMPRESSED_BYTES: u64 = 2 << 20;
 
 /// Encodes `message` for the wire.
 pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>, NetError> {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(INITIAL_MESSAGE_BYTES);
     postbag::serialize(FORMAT, &mut bytes, message)
         .map_err(|error| NetError::Protocol(format!("cannot serialize the message: {error}")))?;
     Ok(bytes)

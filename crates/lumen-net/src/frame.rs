@@ -116,6 +116,7 @@ impl FrameSender {
         }
         let (head, tail) = frame.split_at(frame.len().min(COALESCED_BYTES));
         let mut prefixed_head = std::mem::take(&mut self.preamble);
+        prefixed_head.reserve(MAX_LENGTH_PREFIX_BYTES + head.len());
         postcard::to_extend(&frame.len(), &mut prefixed_head)?;
         prefixed_head.extend_from_slice(head);
         if let Some(deadline) = self.deadline.take() {
@@ -231,6 +232,15 @@ impl FrameReceiver {
             activity: get_activity(&lease),
             lease,
         }
+    }
+
+    /// Makes `frame` precede the bytes of the reader.
+    pub(crate) fn with_frame(mut self, frame: Vec<u8>) -> Self {
+        self.element = Element::Frame {
+            length: frame.len(),
+        };
+        (self.uncharged_bytes, self.buffer) = (frame.len(), frame);
+        self
     }
 
     /// Reports the further bytes to `progress`.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use lumen_core::PeerId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::connection_task::{drain_connection, serve_connection};
 use crate::exchange::Exchanges;
@@ -17,11 +17,11 @@ use crate::pooled_connection::{NetworkQuotas, PooledConnection, StreamLease, Str
 use crate::rate_limit::RateLimits;
 use crate::{
     Connection, Executor, FrameReceiver, Load, NetError, NetworkSecret, PeerAddress, Service,
-    Stream, TrafficMeter, Transport, WriteBackoffs,
+    Stream, TrafficMeter, Transport, WriteBackoffs, sleep_until_tick,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
-const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The state that a network shares with its tasks.
 pub(crate) struct NetworkState {
@@ -108,7 +108,7 @@ impl NetworkState {
         };
         let evicting = async {
             loop {
-                sleep(EVICTION_INTERVAL).await;
+                sleep_until_tick(EVICTION_INTERVAL).await;
                 self.evict_connections();
                 self.exchanges.expire_entries();
             }

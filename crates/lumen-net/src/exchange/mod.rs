@@ -13,15 +13,16 @@ mod short_stream;
 mod silence;
 mod uptime;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use lumen_core::PeerId;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use self::backlog::BacklogEstimator;
 pub(crate) use self::packet::MAX_RESPONSE_BYTES;
@@ -35,7 +36,10 @@ use self::senders::RecentSenders;
 use self::silence::Silences;
 use self::uptime::{ACTIVITY_INTERVAL, UptimeTracker};
 use crate::network_state::NetworkState;
-use crate::{Datagram, DatagramSocket, Load, NetworkSecret, PeerAddress};
+use crate::{
+    Datagram, DatagramSocket, Load, MAX_DATAGRAM_BYTES, NetworkSecret, PeerAddress,
+    sleep_until_tick,
+};
 
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
@@ -52,22 +56,46 @@ enum ReceivedPacket {
     Stream(StreamPacket),
 }
 
-/// Receives the packets of one request or short stream, each with its UDP payload bytes, until it is dropped.
+type HashMap<Key, Value> = hashbrown::HashMap<Key, Value, foldhash::fast::RandomState>;
+
+/// The unread packets of a [`PacketSubscription`], each with its UDP payload bytes.
+#[derive(Default)]
+struct PacketQueue {
+    arrivals: VecDeque<(ReceivedPacket, u64)>,
+    waker: Option<Waker>,
+}
+
+/// Receives the packets of one request or short stream until it is dropped.
 struct PacketSubscription {
     exchanges: Arc<Exchanges>,
     key: ExchangeKey,
-    arrivals: mpsc::Receiver<(ReceivedPacket, u64)>,
 }
 
 impl PacketSubscription {
     fn new(exchanges: &Arc<Exchanges>, key: ExchangeKey) -> Self {
-        let (sender, arrivals) = mpsc::channel(MAX_RESPONSE_FRAGMENTS);
-        exchanges.registrations.lock().insert(key, sender);
+        exchanges
+            .registrations
+            .lock()
+            .insert(key, PacketQueue::default());
         Self {
             exchanges: exchanges.clone(),
             key,
-            arrivals,
         }
+    }
+
+    /// `None` after [`Exchanges::cancel_requests`]. Cancel-safe.
+    fn receive_packet(&self) -> impl Future<Output = Option<(ReceivedPacket, u64)>> {
+        poll_fn(|context| {
+            let mut registrations = self.exchanges.registrations.lock();
+            let Some(queue) = registrations.get_mut(&self.key) else {
+                return Poll::Ready(None);
+            };
+            if queue.arrivals.is_empty() {
+                queue.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            Poll::Ready(queue.arrivals.pop_front())
+        })
     }
 }
 
@@ -87,12 +115,12 @@ pub(crate) struct Exchanges {
     token_count: AtomicU64,
     senders: Mutex<RecentSenders>,
     silences: Mutex<Silences>,
-    registrations: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(ReceivedPacket, u64)>>>,
+    registrations: Mutex<BTreeMap<ExchangeKey, PacketQueue>>,
     incoming: Mutex<IncomingExchanges>,
     uptime: Mutex<UptimeTracker>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct ExchangeKey {
     remote_id: PeerId,
     exchange_id: ExchangeToken,
@@ -150,14 +178,15 @@ impl Exchanges {
 
     /// Fails every running request and short stream.
     pub fn cancel_requests(&self) {
-        self.registrations.lock().clear();
+        let queues = std::mem::take(&mut *self.registrations.lock());
+        (queues.into_values().filter_map(|queue| queue.waker)).for_each(Waker::wake);
     }
 
     /// Keeps an idle period from counting as a pause of the process. Never returns.
     pub async fn run_activity_loop(&self) {
         loop {
             self.uptime.lock().record_activity(Instant::now());
-            sleep(ACTIVITY_INTERVAL).await;
+            sleep_until_tick(ACTIVITY_INTERVAL).await;
         }
     }
 
@@ -229,8 +258,11 @@ impl Exchanges {
     }
 
     fn deliver_arrival(&self, key: ExchangeKey, arrival: ReceivedPacket, wire_bytes: u64) {
-        if let Some(sender) = self.registrations.lock().get(&key) {
-            sender.try_send((arrival, wire_bytes)).ok();
+        if let Some(queue) = self.registrations.lock().get_mut(&key)
+            && queue.arrivals.len() < MAX_RESPONSE_FRAGMENTS
+        {
+            queue.arrivals.push_back((arrival, wire_bytes));
+            queue.waker.take().into_iter().for_each(Waker::wake);
         }
     }
 
@@ -272,6 +304,8 @@ impl Exchanges {
             body,
             backlog: self.load.get_receive_delay().into(),
         };
-        postcard::to_vec(&packet).expect("a packet is serializable")
+        let mut bytes = Vec::with_capacity(MAX_DATAGRAM_BYTES);
+        postcard::to_extend(&packet, &mut bytes).expect("a packet is serializable");
+        bytes
     }
 }

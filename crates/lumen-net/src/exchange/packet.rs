@@ -181,8 +181,11 @@ impl Reassembly {
         &mut self,
         fragment: MessageFragment,
         max_count: usize,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Bytes> {
         let count = usize::from(fragment.count);
+        if self.0.is_empty() && (fragment.index, count) == (0, 1) {
+            return Some(fragment.data);
+        }
         if self.0.is_empty() && count <= max_count {
             self.0.resize(count, Bytes::new());
         }
@@ -193,7 +196,7 @@ impl Reassembly {
         if slot.is_empty() {
             *slot = fragment.data;
         }
-        (self.get_missing_set() == 0).then(|| self.0.concat())
+        (self.get_missing_set() == 0).then(|| self.0.concat().into())
     }
 
     pub fn get_missing_set(&self) -> FragmentSet {

@@ -82,8 +82,9 @@ impl<'a> OutgoingRequest<'a> {
         response: Option<(usize, Instant)>,
         delivery: Delivery<'a>,
     ) -> Option<Self> {
-        let mut message = postcard::to_vec(&frame.len()).ok()?;
-        let length = message.len() + frame.len();
+        let mut prefix = [0; 10];
+        let prefix = postcard::to_slice(&frame.len(), &mut prefix).ok()?;
+        let length = prefix.len() + frame.len();
         if length > MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES || !network.exchanges.has_path(address) {
             return None;
         }
@@ -92,12 +93,14 @@ impl<'a> OutgoingRequest<'a> {
         if padded_length > MAX_PADDED_BYTES && network.is_connected(&address.peer_id) {
             return None;
         }
-        message.extend_from_slice(frame);
         let padded_length = match padded_length {
             ..=MAX_PADDED_BYTES => padded_length,
             // This suffices if the response turns out to be small.
             _ => FRAGMENT_BYTES / 2,
         };
+        let mut message = Vec::with_capacity(length.max(padded_length));
+        message.extend_from_slice(prefix);
+        message.extend_from_slice(frame);
         message.resize(length.max(padded_length), 0);
         Some(Self {
             network,
@@ -173,7 +176,7 @@ impl<'a> OutgoingRequest<'a> {
         progress: Option<&TransferProgress>,
     ) -> Result<Option<Bytes>, NetError> {
         let (exchanges, peer_id) = (&self.network.exchanges, self.key.remote_id);
-        let mut registration = PacketSubscription::new(exchanges, self.key);
+        let registration = PacketSubscription::new(exchanges, self.key);
         self.send_under_limit(0, progress).await?;
         let min_delay = match self.service {
             _ if matches!(self.delivery, Delivery::Redundant) => MIN_REDUNDANT_RETRANSMISSION_DELAY,
@@ -189,7 +192,7 @@ impl<'a> OutgoingRequest<'a> {
         loop {
             let (reply, backlog, byte_count) = tokio::select! {
                 biased;
-                arrival = registration.arrivals.recv() => match arrival {
+                arrival = registration.receive_packet() => match arrival {
                     Some((ReceivedPacket::Reply(reply, backlog), byte_count)) => (reply, backlog, byte_count),
                     Some((ReceivedPacket::Stream(_), _)) => continue,
                     None => return self.network.pool.lock().check_running().and(Err(NetError::Paused)),
@@ -240,7 +243,9 @@ impl<'a> OutgoingRequest<'a> {
                     Throttle::for_received_datagrams(&self.network.rate_limits, self.service);
                 throttle.progress = progress.cloned();
                 throttle.charge_bytes(message.len()).await;
-                return Ok(Some(postcard::from_bytes_exact(&message)?));
+                return Ok(Some(
+                    message.slice_ref(postcard::from_bytes_exact(&message)?),
+                ));
             }
             if let Some(progress) = progress
                 && (is_first || reassembly.get_missing_set() != missing_set)

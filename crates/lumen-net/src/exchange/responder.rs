@@ -1,7 +1,7 @@
 //! The responder's side of an exchange. Its handler sees a [`Stream`] with one frame.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, Cursor};
+use std::collections::VecDeque;
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::PeerId;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 use super::packet::{
     ExchangeReply, ExchangeToken, FRAGMENT_BYTES, FragmentSet, MAX_REQUEST_FRAGMENTS, PacketBody,
     Reassembly, RequestPacket, RequesterClock, split_message,
 };
-use super::{ExchangeKey, Exchanges};
+use super::{ExchangeKey, Exchanges, HashMap};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{FrameReceiver, FrameSender, Route, Service, Stream, StreamWriter, TrafficMeter};
@@ -99,11 +99,11 @@ impl Exchange {
 
 #[derive(Default)]
 pub(super) struct IncomingExchanges {
-    exchanges: BTreeMap<ExchangeKey, Exchange>,
+    exchanges: HashMap<ExchangeKey, Exchange>,
     /// Oldest first.
     arrivals: VecDeque<(Instant, ExchangeKey)>,
     stored_bytes: usize,
-    handler_counts: BTreeMap<PeerId, usize>,
+    handler_counts: HashMap<PeerId, usize>,
     handler_count: usize,
 }
 
@@ -171,14 +171,18 @@ impl Drop for HandlerPermit {
     }
 }
 
-struct RequestBuffer {
-    message: Vec<u8>,
+/// Follows the request's frame, and has no bytes.
+struct RequestReader {
     _permit: Arc<HandlerPermit>,
 }
 
-impl AsRef<[u8]> for RequestBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.message
+impl AsyncRead for RequestReader {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        _: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -243,12 +247,6 @@ impl Drop for ResponseWriter {
     }
 }
 
-/// The length of the first length-prefixed frame of `message`; `None` if it is incomplete.
-fn find_frame_end(message: &[u8]) -> Option<usize> {
-    let (_, rest) = postcard::take_from_bytes::<&[u8]>(message).ok()?;
-    Some(message.len() - rest.len())
-}
-
 impl Exchanges {
     /// Passes a complete request to its handler, and answers a retransmitted one from the store.
     /// Returns whether a handler starts.
@@ -280,10 +278,10 @@ impl Exchanges {
                 }
                 return None;
             };
-            let mut message = reassembly.insert_fragment(fragment, MAX_REQUEST_FRAGMENTS)?;
-            message.truncate(find_frame_end(&message)?);
+            let message = reassembly.insert_fragment(fragment, MAX_REQUEST_FRAGMENTS)?;
+            let (frame, _padding) = postcard::take_from_bytes::<&[u8]>(&message).ok()?;
             *exchange = Exchange::Replying(ExchangeReply::Pending);
-            Some(message)
+            Some(frame.to_vec())
         });
         self.send_replies(key, origin, replies);
         let Some(message) = message else { return false };
@@ -315,13 +313,10 @@ impl Exchanges {
             permit: permit.clone(),
             origin: expects_response.then_some(origin),
         };
-        let reader = Cursor::new(RequestBuffer {
-            message,
-            _permit: permit,
-        });
+        let reader = RequestReader { _permit: permit };
         let halves = (
             FrameSender::new(Box::new(writer), Vec::new(), None),
-            FrameReceiver::new(Box::new(reader), false, None),
+            FrameReceiver::new(Box::new(reader), false, None).with_frame(message),
         );
         let meter = TrafficMeter::default();
         let mut stream = Stream::new(key.remote_id, service, halves, meter, &network.rate_limits);

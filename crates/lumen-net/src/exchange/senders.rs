@@ -1,10 +1,11 @@
 //! The peers from which a datagram has recently arrived, and their round-trip times. No I/O.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::PeerId;
 use tokio::time::Instant;
+
+use super::HashMap;
 
 /// NATs and firewalls keep an idle UDP mapping for at least this long.
 const SENDER_LIFETIME: Duration = Duration::from_secs(30);
@@ -21,7 +22,7 @@ struct Sender {
 }
 
 #[derive(Default)]
-pub(super) struct RecentSenders(BTreeMap<PeerId, Sender>);
+pub(super) struct RecentSenders(HashMap<PeerId, Sender>);
 
 impl RecentSenders {
     pub fn contains(&self, peer_id: &PeerId) -> bool {
@@ -32,12 +33,14 @@ impl RecentSenders {
         self.0.get(peer_id).map(|sender| sender.received_at)
     }
 
+    /// In an arbitrary order.
     pub fn list_peers(&self) -> Vec<PeerId> {
         self.0.keys().copied().collect()
     }
 
     pub fn expire_senders(&mut self) {
-        (self.0).retain(|_, sender| sender.received_at.elapsed() < SENDER_LIFETIME);
+        let now = Instant::now();
+        (self.0).retain(|_, sender| now - sender.received_at < SENDER_LIFETIME);
     }
 
     pub fn record_arrival(&mut self, peer_id: PeerId) {

@@ -106,7 +106,7 @@ impl ShortStreamDriver {
             let mut bytes = Vec::new();
             let is_open = tokio::select! {
                 biased;
-                arrival = self.registration.arrivals.recv() => match arrival {
+                arrival = self.registration.receive_packet() => match arrival {
                     Some((ReceivedPacket::Stream(packet), byte_count)) => {
                         self.update_usage(|usage| usage.traffic.bytes_received += byte_count);
                         self.handle_packet(packet).await;

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A running process calls [`UptimeTracker::record_activity`] at least this often.
-pub(super) const ACTIVITY_INTERVAL: Duration = Duration::from_secs(1);
+/// A running process calls [`UptimeTracker::record_activity`] at about this interval.
+pub(super) const ACTIVITY_INTERVAL: Duration = Duration::from_secs(2);
+/// A longer gap between two calls is a pause.
+const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(3);
 
 pub(super) struct UptimeTracker {
     resumed_at: Instant,
@@ -20,9 +22,9 @@ impl UptimeTracker {
         }
     }
 
-    /// Returns the time since the start, or since the last gap of over twice [`ACTIVITY_INTERVAL`].
+    /// Returns the time since the start, or since the last gap of over [`MAX_ACTIVITY_GAP`].
     pub fn record_activity(&mut self, now: Instant) -> Duration {
-        if now - std::mem::replace(&mut self.active_at, now) > 2 * ACTIVITY_INTERVAL {
+        if now - std::mem::replace(&mut self.active_at, now) > MAX_ACTIVITY_GAP {
             self.resumed_at = now;
         }
         now - self.resumed_at

@@ -19,14 +19,12 @@ use super::tcp_setup::bind_listener;
 use super::udp::UdpPort;
 use crate::{
     Datagram, ForwardingLimits, Link, MAX_PACKET_AGE, PeerAddress, Received, Router, RouterOptions,
-    Traffic, Transmit,
+    Traffic, Transmit, get_next_tick,
 };
 
 /// A killed process holds its port until the kernel has released its memory.
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// The most that the kernel coalesces.
-const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 /// Full queues drop packets, like a socket buffer.
 const DATAGRAM_QUEUE_LENGTH: usize = 4096;
 const QUIC_QUEUE_LENGTH: usize = 1024;
@@ -84,8 +82,8 @@ pub(super) struct Receivers {
 
 struct RouterDriverState {
     router: Router,
-    /// When the timer task wakes.
-    timer_deadline: Instant,
+    /// The router's timeout that the timer task knows.
+    timer_deadline: Option<Instant>,
 }
 
 pub(super) struct RouterDriver {
@@ -96,7 +94,8 @@ pub(super) struct RouterDriver {
     pub bound_address: SocketAddr,
     pub tcp_links: Mutex<TcpLinks>,
     pub local_address: watch::Sender<PeerAddress>,
-    datagram_sender: mpsc::Sender<Datagram>,
+    /// `None` after [`Self::close`].
+    datagram_sender: RwLock<Option<mpsc::Sender<Datagram>>>,
     quic_sender: mpsc::Sender<QuicSegments>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
@@ -131,7 +130,7 @@ impl RouterDriver {
             local_address: watch::Sender::new(router.get_local_address()),
             state: Mutex::new(RouterDriverState {
                 router,
-                timer_deadline: Instant::now(),
+                timer_deadline: None,
             }),
             timer_change: Notify::new(),
             udp: RwLock::new(Some(udp.clone())),
@@ -140,7 +139,7 @@ impl RouterDriver {
                 true => MAX_RELAY_TCP_LINKS,
                 false => MAX_PEER_TCP_LINKS,
             })),
-            datagram_sender,
+            datagram_sender: RwLock::new(Some(datagram_sender)),
             quic_sender,
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
@@ -171,17 +170,9 @@ impl RouterDriver {
         });
     }
 
-    pub async fn wait_until_stopped(&self) {
-        (self
-            .is_closed
-            .subscribe()
-            .wait_for(|is_closed| *is_closed)
-            .await)
-            .ok();
-    }
-
     pub fn stop_tasks(&self) {
         self.udp.write().take();
+        self.datagram_sender.write().take();
         self.is_closed.send_replace(true);
     }
 
@@ -223,6 +214,7 @@ impl RouterDriver {
         self.with_router(|router, now| {
             (closed_links.into_iter()).for_each(|link| router.handle_link_closed(link));
             router.handle_network_change(now);
+            self.publish_address(router);
         });
         self.timer_change.notify_one();
     }
@@ -241,8 +233,9 @@ impl RouterDriver {
         while let Some(authority) = state.router.poll_host_lookup() {
             self.spawn_task(self.clone().look_up_host(authority));
         }
-        if (state.router.poll_timeout()).is_some_and(|time| time < state.timer_deadline) {
-            state.timer_deadline = Instant::now();
+        // A timeout that has become later matters too: its timer would wake the process for nothing.
+        let deadline = state.router.poll_timeout();
+        if std::mem::replace(&mut state.timer_deadline, deadline) != deadline {
             self.timer_change.notify_one();
         }
         let transmits = Vec::from_iter(std::iter::from_fn(|| state.router.poll_transmit()));
@@ -285,40 +278,44 @@ impl RouterDriver {
     }
 
     async fn run_timers(self: Arc<Self>) {
-        let mut next_poll_at = Instant::now() + INTERFACE_POLL_INTERVAL;
+        let mut next_poll_at = Instant::now();
         loop {
+            let router_deadline = self
+                .state
+                .lock()
+                .timer_deadline
+                .filter(|_| !self.is_paused());
+            tokio::select! {
+                biased;
+                () = sleep_until(router_deadline.map_or(next_poll_at, |time| time.min(next_poll_at))) => {}
+                () = self.timer_change.notified() => continue,
+            }
             if Instant::now() >= next_poll_at {
-                next_poll_at = Instant::now() + INTERFACE_POLL_INTERVAL;
-                if !self.is_paused() {
+                next_poll_at = get_next_tick(Instant::now(), INTERFACE_POLL_INTERVAL);
+                if !self.is_paused()
+                    && self
+                        .get_udp_port()
+                        .is_some_and(|udp| udp.poll_address_change())
+                {
                     self.update_local_addresses();
                 }
             }
-            let mut deadline = next_poll_at;
             if !self.is_paused() {
                 self.with_router(|router, now| {
                     router.handle_timeout(now);
                     self.publish_address(router);
                 });
-                let mut state = self.state.lock();
-                deadline = deadline.min(state.router.poll_timeout().unwrap_or(deadline));
-                state.timer_deadline = deadline;
-            }
-            tokio::select! {
-                () = sleep_until(deadline) => {}
-                () = self.timer_change.notified() => {}
             }
         }
     }
 
     async fn receive_datagrams(self: Arc<Self>, udp: Arc<UdpPort>) {
-        let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
-        loop {
-            let segments = udp.receive_segments(&mut buffer).await;
+        udp.receive_segments(|segments| {
             if segments.delay <= MAX_PACKET_AGE {
-                let packets = buffer[..segments.length].chunks(segments.stride);
-                self.handle_packets(Link::Udp(segments.source), segments.delay, packets);
+                self.handle_packets(Link::Udp(segments.source), segments.delay, segments.packets);
             }
-        }
+        })
+        .await
     }
 
     /// Returns whether the router accepted one of `packets`, which have waited for `delay`.
@@ -358,7 +355,9 @@ impl RouterDriver {
                     }
                     (Some(Received::Datagram(mut datagram)), _) => {
                         datagram.received_at = now.checked_sub(delay).unwrap_or(now);
-                        self.datagram_sender.try_send(datagram).ok();
+                        if let Some(sender) = &*self.datagram_sender.read() {
+                            sender.try_send(datagram).ok();
+                        }
                     }
                     (Some(Received::Control), _) => self.publish_address(router),
                     (None, _) => {}

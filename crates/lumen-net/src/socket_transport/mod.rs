@@ -6,6 +6,7 @@ mod connection;
 mod delay_limit;
 mod driver;
 mod endpoint;
+mod interface_monitor;
 mod quic_socket;
 mod receive_window;
 mod relay_server;
@@ -18,6 +19,7 @@ mod tests;
 mod tls;
 mod udp;
 
+use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -254,7 +256,7 @@ async fn confirm_handshake(driver: Arc<RouterDriver>, quic: noq::Connection, pee
 
 struct RoutedSocket {
     driver: Arc<RouterDriver>,
-    datagrams: Mutex<mpsc::Receiver<Datagram>>,
+    datagrams: parking_lot::Mutex<mpsc::Receiver<Datagram>>,
 }
 
 #[async_trait]
@@ -284,11 +286,6 @@ impl DatagramSocket for RoutedSocket {
     }
 
     async fn receive_datagram(&self) -> Option<Datagram> {
-        let mut datagrams = self.datagrams.lock().await;
-        tokio::select! {
-            biased;
-            datagram = datagrams.recv() => datagram,
-            () = self.driver.wait_until_stopped() => None,
-        }
+        poll_fn(|context| self.datagrams.lock().poll_recv(context)).await
     }
 }

@@ -1,8 +1,10 @@
 //! The UDP socket, for IPv4 and IPv6.
 
+use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
+use std::slice::Chunks;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lru::LruCache;
@@ -15,8 +17,12 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
+use super::interface_monitor::InterfaceMonitor;
+
 /// The operating system may grant less.
 const BUFFER_BYTES: usize = 4 << 20;
+/// The most that the kernel coalesces.
+const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 const MAX_REMEMBERED_REMOTES: NonZero<usize> = NonZero::new(4096).unwrap();
 
 /// Creates a socket. Either wildcard address stands for both IP versions, where the machine has them.
@@ -72,11 +78,10 @@ fn enable_receive_timestamps(socket: &Socket) {
     };
 }
 
-/// Datagrams of one source. All but the last have `stride` bytes.
-pub(super) struct ReceivedSegments {
+/// Datagrams of one source.
+pub(super) struct ReceivedSegments<'a> {
     pub source: SocketAddr,
-    pub length: usize,
-    pub stride: usize,
+    pub packets: Chunks<'a, u8>,
     /// How long they have waited in the socket; zero where the operating system does not report that.
     pub delay: Duration,
 }
@@ -86,6 +91,7 @@ pub(super) struct UdpPort {
     state: UdpSocketState,
     pub bound_address: SocketAddr,
     public_ip: Option<IpAddr>,
+    interface_monitor: InterfaceMonitor,
     /// The own IP address that each remote socket has contacted. On a machine with several, an
     /// answer from another one would not pass the remote NAT.
     contacted_ips: Mutex<LruCache<SocketAddr, IpAddr>>,
@@ -110,8 +116,14 @@ impl UdpPort {
             socket,
             state,
             public_ip,
+            interface_monitor: InterfaceMonitor::new(),
             contacted_ips: Mutex::new(LruCache::sparse(MAX_REMEMBERED_REMOTES)),
         })
+    }
+
+    /// Whether [`Self::list_local_addresses`] may have changed since the previous call.
+    pub fn poll_address_change(&self) -> bool {
+        self.bound_address.ip().is_unspecified() && self.interface_monitor.poll_change()
     }
 
     /// The addresses at which the socket receives.
@@ -208,17 +220,29 @@ impl UdpPort {
         socket.send_to(packet, &destination.into()).map(drop)
     }
 
-    /// Waits for datagrams of one source, and writes them to `buffer`.
-    pub async fn receive_segments(&self, buffer: &mut [u8]) -> ReceivedSegments {
-        let mut metadata = [RecvMeta::default()];
+    /// Passes all arriving datagrams to `handle_segments`. Never returns.
+    pub async fn receive_segments(&self, mut handle_segments: impl FnMut(ReceivedSegments<'_>)) {
+        let mut buffer = vec![0; 2 * RECEIVE_BUFFER_BYTES];
+        let (first, second) = buffer.split_at_mut(RECEIVE_BUFFER_BYTES);
+        let mut buffers = [IoSliceMut::new(first), IoSliceMut::new(second)];
+        let mut batch = [RecvMeta::default(); 2];
         loop {
+            let mut count = 0;
             let receive = || {
-                let buffers = &mut [IoSliceMut::new(buffer)];
-                (self.state).recv((&self.socket).into(), buffers, &mut metadata)
+                count = (self.state).recv((&self.socket).into(), &mut buffers, &mut batch)?;
+                // `recvmmsg` leaves a buffer unused only if the socket is empty. Clearing the
+                // readiness then saves the call that would find it so.
+                match cfg!(target_os = "linux") && count < batch.len() {
+                    true => Err(io::ErrorKind::WouldBlock.into()),
+                    false => Ok(()),
+                }
             };
             // An error reports the failure of an earlier datagram, not of the socket.
-            if let Ok(1) = self.socket.async_io(Interest::READABLE, receive).await {
-                let [metadata] = metadata;
+            poll_fn(|context| self.socket.poll_recv_ready(context))
+                .await
+                .ok();
+            self.socket.try_io(Interest::READABLE, receive).ok();
+            for (metadata, buffer) in batch[..count].iter().zip(&buffers) {
                 let source = canonicalize_address(metadata.addr);
                 if let (Some(ip), true) =
                     (metadata.dst_ip, self.bound_address.ip().is_unspecified())
@@ -226,12 +250,11 @@ impl UdpPort {
                     self.contacted_ips.lock().put(source, ip);
                 }
                 let get_age = |time| SystemTime::now().duration_since(UNIX_EPOCH + time).ok();
-                return ReceivedSegments {
+                handle_segments(ReceivedSegments {
                     source,
-                    length: metadata.len,
-                    stride: metadata.stride.max(1),
+                    packets: buffer[..metadata.len].chunks(metadata.stride.max(1)),
                     delay: metadata.timestamp.and_then(get_age).unwrap_or_default(),
-                };
+                });
             }
         }
     }
