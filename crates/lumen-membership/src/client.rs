@@ -5,7 +5,7 @@ use std::time::Duration;
 use lumen_net::{Delivery, NetError, PeerAddress, Service};
 
 use super::Membership;
-use super::message::{Contact, MembershipRequest, MembershipResponse};
+use super::message::{Contact, MembershipReply, MembershipRequest, MembershipResponse};
 
 impl Membership {
     pub(super) async fn send_request(
@@ -59,8 +59,8 @@ impl Membership {
             state.last_message_at = state.now;
         });
         if is_direct {
-            let mut average = self.round_trip_time.lock();
-            *average = (*average * 7 + sent_at.elapsed()) / 8;
+            let is_lookup = matches!(response.reply, MembershipReply::Holders { .. });
+            (self.response_times.lock()).add_sample(sent_at.elapsed(), is_lookup);
         }
         Ok(response)
     }

@@ -202,7 +202,9 @@ async fn search_range(
             membership.config.may_form_ring_without_member || may_form_ring(state)
         })
     } else {
-        failure_count + 1 >= SEARCHES_BEFORE_CLAIM
+        // A new peer fails searches while it waits for its ticket's contact. The members close a gap.
+        let is_member = has_joined || !known_range.is_empty();
+        is_member && !search.has_busy_peer && failure_count + 1 >= SEARCHES_BEFORE_CLAIM
     };
     let entries = Vec::from_iter(referrers.into_iter().map(|referrer| referrer.entry));
     (may_claim && !entries.is_empty()).then_some((gap, entries))

@@ -29,6 +29,9 @@ mod probes;
 mod public_contacts;
 mod reachability;
 mod record;
+mod response_load;
+mod response_time;
+mod route_refresh;
 mod routing;
 mod search;
 mod seeds;
@@ -41,7 +44,6 @@ mod timing;
 mod view;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use environment::{Clock, Environment};
 pub use extent::MAX_REQUIRED_PEERS;
@@ -56,9 +58,10 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use self::holder_cache::HolderCache;
-use self::message::{MAX_REQUEST_BYTES, MembershipRequest, MembershipResponse};
+use self::message::{MAX_REQUEST_BYTES, MembershipReply, MembershipRequest, MembershipResponse};
+use self::response_time::ResponseTimes;
 use self::state::MembershipState;
-use self::timing::{SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
+use self::timing::{DETECTION_TIME, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 pub use holder_cache::Holders;
 pub use state::Neighborhood;
 
@@ -95,8 +98,7 @@ pub struct Membership {
     cache: Mutex<HolderCache>,
     has_had_contact: bool,
     search_permits: Semaphore,
-    /// A moving average over requests without an introducer, the remote processing time included.
-    round_trip_time: Mutex<Duration>,
+    response_times: Mutex<ResponseTimes>,
     /// Wakes the maintenance loop.
     maintenance_signal: Notify,
     /// Signals an incoming request, whose sender a failed discovery asks next.
@@ -117,15 +119,12 @@ impl Membership {
         let mut state = self.state.lock();
         state.advance_time(self.environment.clock.get_time(), Instant::now());
         let result = update(&mut state);
-        let has_changed = std::mem::take(&mut state.has_changed);
-        if has_changed {
-            state.trim_view();
-            state.update_view_clocks();
+        if state.apply_changes() {
             self.neighborhood
                 .send_replace(Arc::new(state.build_neighborhood()));
         }
         let has_pending_work = std::mem::take(&mut state.has_pending_work);
-        if std::mem::take(&mut state.links.has_pending_work) || has_pending_work || has_changed {
+        if std::mem::take(&mut state.links.has_pending_work) || has_pending_work {
             self.maintenance_signal.notify_one();
         }
         result
@@ -157,20 +156,32 @@ impl Membership {
                 )
                 .await;
         }
+        let receive_delay = self.network.load().get_receive_delay();
         let response = self.update_state(|state| {
+            state.response_load.receive_delay = receive_delay;
             let reply = server::handle_request(state, stream.remote_id, request)?;
             state.last_message_at = state.now;
-            Ok::<_, NetError>(reply.map(|reply| MembershipResponse {
-                machine: state.own.machine,
-                clock: self.environment.clock.get_time(),
-                known_range: state.view.known_range(),
-                reply,
+            Ok::<_, NetError>(reply.map(|reply| {
+                let is_view = matches!(reply, MembershipReply::Found { .. });
+                let response = MembershipResponse {
+                    machine: state.own.machine,
+                    clock: self.environment.clock.get_time(),
+                    known_range: state.view.known_range(),
+                    reply,
+                };
+                (response, state.response_load.add_response(is_view))
             }))
         })?;
-        match response {
-            Some(response) => stream.sender.send_message(&response).await,
-            None => Ok(()),
-        }
+        let Some((response, _guard)) = response else {
+            return Ok(());
+        };
+        let max_wait = match response.reply {
+            // However many peers join, they delay the heartbeats behind an upload limit by at most this.
+            MembershipReply::Referral { .. } => SLOW_ROUND_TRIP,
+            // A requester that has stopped reading must not keep other views from being sent.
+            _ => DETECTION_TIME,
+        };
+        timeout(max_wait, stream.sender.send_message(&response)).await?
     }
 
     /// The number of machines that cover each address.

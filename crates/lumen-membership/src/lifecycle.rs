@@ -15,8 +15,8 @@ use crate::contacts::FIRST_TICKET_SEEDS;
 use crate::environment::Environment;
 use crate::record::{self, PeerRecord, create_connected_address};
 use crate::state::MembershipState;
-use crate::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
-use crate::{Membership, MembershipConfig, discovery, maintenance, persistence};
+use crate::timing::SLOW_ROUND_TRIP;
+use crate::{Membership, MembershipConfig, discovery, maintenance, persistence, route_refresh};
 
 const MAX_CONCURRENT_SEARCHES: usize = 256;
 
@@ -101,7 +101,7 @@ impl Membership {
             cache: Mutex::default(),
             has_had_contact,
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
-            round_trip_time: Mutex::new(TYPICAL_ROUND_TRIP),
+            response_times: Mutex::default(),
             maintenance_signal: Notify::new(),
             request_signal: Notify::new(),
             refresh_signal: Notify::new(),
@@ -115,6 +115,7 @@ impl Membership {
         *membership.tasks.lock() = vec![
             executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
             executor.spawn_task(maintenance::run_maintenance_loop(membership.clone())),
+            executor.spawn_task(route_refresh::run_refresh_loop(membership.clone())),
             executor.spawn_task(persistence::run_persistence_loop(
                 membership.clone(),
                 has_new_ticket,

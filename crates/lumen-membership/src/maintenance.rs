@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress, Service, encode_message};
+use lumen_net::{NetError, PeerAddress, Service, encode_message, get_next_tick};
 use tokio::time::Instant;
 
 use super::Membership;
@@ -21,10 +21,11 @@ use super::timing::{
     DETECTION_TIME, REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP,
 };
 use super::view::Liveness;
-use crate::state::compute_digest;
 
 /// Lets one run of the loop send several changes.
 const BATCH_DELAY: Duration = TYPICAL_ROUND_TRIP.checked_div(4).unwrap();
+/// Three ticks last 144 ms longer than 6 s. Two of these timeouts make up for that in the detection time.
+const HEARTBEAT_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_sub(TYPICAL_ROUND_TRIP);
 const MAX_PUSH_BYTES: usize = 8800;
 
 /// Applies timeouts, follows the own address, and starts the heartbeats, pushes and probes that are due.
@@ -36,7 +37,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         let local_address = transport.get_local_address();
         let address = truncate_address(local_address.clone());
         let queuing_delay = membership.network.get_queuing_delay();
-        let tick_delay = membership.update_state(|state| {
+        let deadline = membership.update_state(|state| {
             let previous = &state.own.signed.record.address;
             let get_ip = |address: &PeerAddress| Some(address.socket_addresses.first()?.ip());
             if state.is_discovered && get_ip(previous) != get_ip(&address) {
@@ -56,15 +57,21 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                 state.update_own_record(|record| record.address = address);
             }
             state.view.queuing_delay = queuing_delay;
-            state.expire_timers();
+            let needs_selection = state.has_changed || state.links.needs_selection(state.now);
+            if needs_selection {
+                state.expire_timers();
+            }
             let (own_id, now, links) = (state.own.peer_id(), state.now, &mut state.links);
             links.advance_time(now, queuing_delay);
             for (link_id, changes) in links.start_pushes(own_id, &state.view, now) {
                 executor.spawn_detached(push_to_link(membership.clone(), link_id, changes));
             }
-            for peer_id in links.select_links(own_id, &state.view, now) {
-                executor.spawn_detached(cancel_subscription(membership.clone(), peer_id));
+            if needs_selection {
+                for peer_id in links.select_links(own_id, &state.view, now) {
+                    executor.spawn_detached(cancel_subscription(membership.clone(), peer_id));
+                }
             }
+            links.record_arrivals(|peer_id| membership.network.get_arrival_time(peer_id));
             for (peer_id, is_monitored) in links.start_heartbeats(now) {
                 executor.spawn_detached(probe_link(membership.clone(), peer_id, is_monitored));
             }
@@ -76,8 +83,9 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                     }
                 });
             }
+            let tick = get_next_tick(now, TICK_INTERVAL);
             (links.get_next_delay(&state.view, now))
-                .map_or(TICK_INTERVAL, |it| it.min(TICK_INTERVAL))
+                .map_or(tick, |delay| tick.min(now + delay.max(BATCH_DELAY)))
         });
         // An introducer may have moved, and the NAT drops its packets from the new address.
         let introducer_addresses = membership.update_state(|state| {
@@ -89,7 +97,9 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                 .then_some(address)
             }))
         });
-        transport.offer_introducers(&introducer_addresses);
+        if !introducer_addresses.is_empty() {
+            transport.offer_introducers(&introducer_addresses);
+        }
         start_probes(&membership);
         membership.cache.lock().expire_results();
         if !membership.update_state(|state| state.time.is_confirmed()) {
@@ -100,7 +110,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             biased;
             () = membership.maintenance_signal.notified() => {}
             () = transport.wait_for_address_change(&local_address) => {}
-            () = load.sleep_until(Instant::now() + tick_delay.max(BATCH_DELAY)) => continue,
+            () = load.sleep_until(deadline) => continue,
         }
         load.sleep_until(Instant::now() + BATCH_DELAY).await;
     }
@@ -157,14 +167,14 @@ async fn send_heartbeat(membership: &Membership, address: &PeerAddress) -> Resul
         }
     });
     let response = membership
-        .send_request(address, &request, REQUEST_TIMEOUT)
+        .send_request(address, &request, HEARTBEAT_TIMEOUT)
         .await?;
     let MembershipReply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
     };
     membership.update_state(|state| {
         (state.links).record_response(address.peer_id, response.known_range, state.now);
-        if digest != compute_digest(state, response.known_range) {
+        if digest != state.get_digest(response.known_range) {
             state.links.request_comparison(address.peer_id);
         }
     });

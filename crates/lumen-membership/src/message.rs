@@ -1,13 +1,12 @@
 //! The messages of the membership service, documented in docs/protocol/membership.md.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use lumen_core::{Address, AddressRange, PeerId, Timestamp};
-use lumen_net::{Compressed, PeerAddress};
+use lumen_net::{Compressed, Encoded, PeerAddress};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
+use super::record::{Fingerprint, MachineHash, SignedContent, SignedRecord};
 use super::routing::get_ring_distance;
 
 pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -166,7 +165,7 @@ pub(super) enum MembershipReply {
     /// nothing: a responder can omit any peer, and sign records of peers that it invents.
     Holders {
         range: AddressRange,
-        records: Compressed<Vec<Arc<PeerRecord>>>,
+        records: Compressed<Vec<Encoded<SignedContent>>>,
     },
     /// The former neighbors that the responder still probes.
     LostContacts(Vec<PeerAddress>),

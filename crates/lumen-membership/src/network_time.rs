@@ -211,7 +211,9 @@ impl NetworkTime {
         is_retained: impl Fn(&MachineHash, Duration) -> bool,
     ) {
         (self.samples).retain(|machine, sample| is_retained(machine, now - sample.taken_at));
-        self.sort_sample_offsets();
+        if self.samples.len() != self.sample_offsets_us.len() {
+            self.sort_sample_offsets();
+        }
     }
 
     /// Replaces the clocks of the view's other machines. The newest reading of each machine counts.
@@ -233,6 +235,17 @@ impl NetworkTime {
         if is_view_sampled || self.samples.len() >= SAMPLES_AFTER_JUMP {
             self.jump = None;
         }
+    }
+
+    /// Whether [`Self::set_view_clocks`] would change nothing of weight after this `reading` of `machine`.
+    pub fn is_view_clock_current(&self, machine: MachineHash, reading: ClockReading) -> bool {
+        let index = (self.view_clocks).binary_search_by_key(&machine, |(machine, _)| *machine);
+        self.jump.is_none()
+            && !self.view_clocks.is_empty()
+            && index.ok().is_none_or(|index| {
+                let known_us = self.get_offset_us(self.view_clocks[index].1);
+                known_us.abs_diff(self.get_offset_us(reading)) < RELAY_TOLERANCE_US / 10
+            })
     }
 
     /// Starts a holdover unless one is running. Call it before the failed machines' clocks are removed.

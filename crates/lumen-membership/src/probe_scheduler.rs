@@ -1,5 +1,4 @@
-//! Decides when to contact a peer that is no link: to find another ring, and to refresh the routing
-//! table. No I/O.
+//! Decides when to contact a peer that is no link, to find another ring. No I/O.
 //!
 //! Every absent contact has a backoff, and all share one rate limit, so the traffic is bounded
 //! however many contacts are offline. A probe is one datagram per route; only a reply causes a look-up.
@@ -7,18 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId, RING_LENGTH};
-use lumen_net::PeerAddress;
+use lumen_core::{PeerId, RING_LENGTH};
+use lumen_net::{PeerAddress, get_next_tick};
 use rand::{Rng, RngExt};
 use tokio::time::Instant;
 
-use crate::timing::{DETECTION_TIME, REFRESH_INTERVAL, SUSPICION_TIMEOUT, TICK_INTERVAL};
+use crate::timing::{REFRESH_INTERVAL, SUSPICION_TIMEOUT, TICK_INTERVAL};
 
 /// The interval of a silent contact doubles from [`SUSPICION_TIMEOUT`] to this. It is below the
 /// 2 minutes in which two rings merge, because a single peer may know a single surviving address.
 const MAX_PROBE_INTERVAL: Duration = SUSPICION_TIMEOUT.saturating_mul(10);
 /// A contact that is online in the own ring, outside the known range, has this many times the interval.
-const CONFIRMED_INTERVAL_FACTOR: u32 = 8;
+/// If it is cut off, its own neighbors probe it as unlisted.
+const CONFIRMED_INTERVAL_FACTOR: u32 = 32;
 /// The intervals of a contact behind NAT are this many times longer unless the ring is one known range. Its
 /// probes cost 3 times the bytes, and succeed only if a public peer of its ring, its introducer, is reachable too.
 const INTRODUCED_INTERVAL_FACTOR: u32 = 4;
@@ -48,8 +48,6 @@ pub(super) enum LivenessProbe {
     /// Looks up the own position through this contact alone. Needs a call of
     /// [`ProbeScheduler::finish_lookup`].
     Lookup(PeerAddress),
-    /// Fetches routes for each of these sectors.
-    Refresh(Vec<AddressRange>),
 }
 
 struct ProbeSchedule {
@@ -70,10 +68,12 @@ pub(super) struct ProbeScheduler {
     next_tick_at: Option<Instant>,
     /// Whether the next tick pings every unlisted contact, beyond the rate limit.
     pub is_burst_requested: bool,
-    /// The epoch, the known length and the time of the last refresh of all sectors.
-    full_refresh: Option<(u64, u64, Instant)>,
-    next_sector_at: Option<Instant>,
-    sector_index: usize,
+    /// When [`Self::set_contacts`] is due although the view has not changed; `None` if it has.
+    contacts_expire_at: Option<Instant>,
+    /// Whether the contacts from before the discovery have their schedules. Later ones come from the own ring.
+    pub has_initial_contacts: bool,
+    /// No schedule is due before this.
+    next_due_at: Option<Instant>,
 }
 
 impl ProbeScheduler {
@@ -81,7 +81,7 @@ impl ProbeScheduler {
     pub fn start_tick(&mut self, now: Instant) -> bool {
         let is_due = self.next_tick_at.is_none_or(|time| now >= time);
         if is_due {
-            self.next_tick_at = Some(now + TICK_INTERVAL);
+            self.next_tick_at = Some(get_next_tick(now, TICK_INTERVAL));
         }
         is_due
     }
@@ -91,15 +91,30 @@ impl ProbeScheduler {
         self.next_tick_at = None;
     }
 
-    /// Replaces the absent contacts, and returns the pings of this tick.
-    pub fn poll_pings(
+    pub fn invalidate_contacts(&mut self) {
+        self.contacts_expire_at = None;
+    }
+
+    pub fn needs_contacts(&self, now: Instant) -> bool {
+        self.is_burst_requested || self.contacts_expire_at.is_none_or(|time| now >= time)
+    }
+
+    /// Replaces the absent contacts.
+    pub fn set_contacts(
         &mut self,
         contacts: impl IntoIterator<Item = AbsentContact>,
         known_length: u64,
         neighbor_count: usize,
         now: Instant,
         rng: &mut impl Rng,
-    ) -> Vec<LivenessProbe> {
+    ) {
+        // The list of a burst is longer than the usual one.
+        self.contacts_expire_at = (!self.is_burst_requested).then(|| now + REFRESH_INTERVAL);
+        self.next_due_at = None;
+        let listed_delay_factor = match std::mem::replace(&mut self.has_initial_contacts, true) {
+            true => CONFIRMED_INTERVAL_FACTOR,
+            false => 1,
+        };
         let scale = RING_LENGTH as f64 / (MAX_UNSCALED_RANGE_COUNT * known_length.max(1)) as f64;
         self.max_interval = MAX_PROBE_INTERVAL.mul_f64(scale.clamp(1.0, f64::from(u16::MAX)));
         let mut earlier_schedules = std::mem::take(&mut self.schedules);
@@ -122,7 +137,12 @@ impl ProbeScheduler {
                             .clamp(SUSPICION_TIMEOUT, MAX_PROBE_INTERVAL),
                         false => self.max_interval,
                     };
-                    (interval, now + interval.mul_f64(rng.random()))
+                    let factor = if contact.is_unlisted {
+                        1
+                    } else {
+                        listed_delay_factor
+                    };
+                    (interval, now + (interval * factor).mul_f64(rng.random()))
                 }
             };
             self.schedules.entry(peer_id).or_insert(ProbeSchedule {
@@ -134,7 +154,20 @@ impl ProbeScheduler {
                 due_at: due_at.min(now + self.max_interval * CONFIRMED_INTERVAL_FACTOR),
             });
         }
+    }
+
+    /// Returns the pings of this tick.
+    pub fn poll_pings(
+        &mut self,
+        known_length: u64,
+        now: Instant,
+        rng: &mut impl Rng,
+    ) -> Vec<LivenessProbe> {
         let is_burst = std::mem::take(&mut self.is_burst_requested);
+        if self.next_due_at.is_some_and(|time| now < time) {
+            return Vec::new();
+        }
+        self.next_due_at = self.schedules.values().map(|it| it.due_at).min();
         let mut due_schedules = Vec::from_iter(
             (self.schedules.values_mut())
                 .filter(|schedule| schedule.due_at <= now || (is_burst && schedule.is_unlisted)),
@@ -206,34 +239,6 @@ impl ProbeScheduler {
         };
         self.schedules.insert(schedule.address.peer_id, schedule);
     }
-
-    /// Returns all `sectors` in a new `epoch` or once the density of peers has changed by half, and
-    /// otherwise one in each [`REFRESH_INTERVAL`].
-    pub fn poll_refresh(
-        &mut self,
-        sectors: Vec<AddressRange>,
-        epoch: u64,
-        known_length: u64,
-        now: Instant,
-    ) -> Option<LivenessProbe> {
-        if sectors.is_empty() || known_length == RING_LENGTH {
-            return None;
-        }
-        let is_table_current = self.full_refresh.is_some_and(|(last_epoch, length, time)| {
-            now - time < DETECTION_TIME
-                || (last_epoch == epoch && (length * 2 / 3..length * 3 / 2).contains(&known_length))
-        });
-        if is_table_current && self.next_sector_at.is_some_and(|time| now < time) {
-            return None;
-        }
-        self.next_sector_at = Some(now + REFRESH_INTERVAL);
-        if !is_table_current {
-            self.full_refresh = Some((epoch, known_length, now));
-            return Some(LivenessProbe::Refresh(sectors));
-        }
-        self.sector_index = (self.sector_index + 1) % sectors.len();
-        Some(LivenessProbe::Refresh(vec![sectors[self.sector_index]]))
-    }
 }
 
 #[cfg(test)]
@@ -259,7 +264,8 @@ mod tests {
                 is_recent: false,
             });
             let now = start + Duration::from_secs(seconds);
-            let pings = scheduler.poll_pings(contacts, known_length, 0, now, &mut rng);
+            scheduler.set_contacts(contacts, known_length, 0, now, &mut rng);
+            let pings = scheduler.poll_pings(known_length, now, &mut rng);
             assert!(pings.len() <= PROBES_PER_TICK);
             for ping in pings {
                 let LivenessProbe::Ping(address) = ping else {

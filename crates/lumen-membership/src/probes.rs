@@ -6,22 +6,18 @@ use futures::future::join_all;
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::{PeerAddress, Priority, Service};
 use rand::RngExt;
-use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Membership;
 use crate::contacts::FIRST_TICKET_SEEDS;
 use crate::message::{MembershipReply, MembershipRequest, PeerQuery, QueryScope};
 use crate::probe_scheduler::{AbsentContact, LivenessProbe};
-use crate::public_contacts::{FIRST_PUBLIC_SEEDS, SHARED_CONTACT_COUNT};
+use crate::public_contacts::FIRST_PUBLIC_SEEDS;
 use crate::record::create_connected_address;
-use crate::routing::{MAX_SAMPLE_CONTACTS, select_nearest};
 use crate::search::Search;
 use crate::state::{EntrySource, MembershipState};
-use crate::timing::{REQUEST_TIMEOUT, TICK_INTERVAL};
+use crate::timing::REQUEST_TIMEOUT;
 
 const MAX_LOOKUP_QUERY_COUNT: usize = 6;
-/// A sample comes from one of this many peers nearest to the middle of the sector.
-const SAMPLE_SOURCE_COUNT: usize = 4;
 /// The share of the ticks that ping absent contacts under saturation. After a partition, all neighbors ping the same ones.
 const SATURATED_PING_PROBABILITY: f64 = 0.25;
 
@@ -47,14 +43,6 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
                     state.has_pending_work = true;
                 });
             }),
-            LivenessProbe::Refresh(sectors) => executor.spawn_detached(async move {
-                for &sector in &sectors {
-                    refresh_sector(&membership, sector).await;
-                }
-                if sectors.len() > 1 {
-                    membership.refresh_signal.notify_one();
-                }
-            }),
         }
     }
 }
@@ -66,10 +54,10 @@ fn select_probes(membership: &Membership, state: &mut MembershipState) -> Vec<Li
     }
     let (now, known_range) = (state.now, state.view.known_range());
     // A few peers that are cut off from a large ring first form several small rings.
-    let neighbor_count = state.view.iter_online().count();
+    let count_neighbors = |state: &MembershipState| state.view.iter_online().count();
     let is_in_small_group = state.mass_losses.is_recent(now)
         && known_range == AddressRange::FULL
-        && neighbor_count <= 2 * usize::from(state.replication);
+        && count_neighbors(state) <= 2 * usize::from(state.replication);
     if !std::mem::replace(&mut state.was_in_small_group, is_in_small_group) && is_in_small_group {
         state.probes.request_burst();
     }
@@ -78,21 +66,18 @@ fn select_probes(membership: &Membership, state: &mut MembershipState) -> Vec<Li
         let is_ping_due = state.view.queuing_delay.is_zero()
             || (membership.environment).with_rng(|rng| rng.random_bool(SATURATED_PING_PROBABILITY));
         if is_ping_due {
-            let contacts = list_absent_contacts(state, membership.network.get_recent_peers());
-            probes.extend(membership.environment.with_rng(|rng| {
-                (state.probes).poll_pings(contacts, known_range.length(), neighbor_count, now, rng)
-            }));
-        }
-        state.table.expire_routes(state.get_elapsed_seconds());
-        // The first refresh waits, so that it does not compete with a catch-up.
-        if now - state.discovered_at >= TICK_INTERVAL {
-            let sectors = state.table.list_sectors();
-            probes.extend((state.probes).poll_refresh(
-                sectors,
-                state.epoch,
-                known_range.length(),
-                now,
-            ));
+            let recent_ids = membership.network.get_recent_peers();
+            membership.environment.with_rng(|rng| {
+                let length = known_range.length();
+                if state.probes.needs_contacts(now)
+                    || recent_ids.iter().any(|id| state.is_unlisted(*id))
+                {
+                    let contacts = list_absent_contacts(state, recent_ids);
+                    let neighbor_count = count_neighbors(state);
+                    (state.probes).set_contacts(contacts, length, neighbor_count, now, rng);
+                }
+                probes.extend(state.probes.poll_pings(length, now, rng));
+            });
         }
     }
     probes
@@ -141,6 +126,7 @@ pub(super) async fn merge_view(membership: &Membership, address: PeerAddress) ->
         let is_in_own_ring = has_responded && !state.is_unlisted(peer_id);
         if is_in_own_ring {
             state.contacts.remove_lost(peer_id);
+            state.probes.invalidate_contacts();
         }
         if let Some(answer) = answer {
             // Each ring may hold recent tombstones for the other. The link carries them to their
@@ -176,44 +162,9 @@ pub(super) async fn copy_lost_contacts(
                 addresses
                     .retain(|lost| lost.peer_id != own_id && !state.view.is_online(lost.peer_id));
                 state.contacts.append_lost(addresses);
+                state.probes.invalidate_contacts();
             });
         }
     });
     join_all(requests.take(FIRST_TICKET_SEEDS)).await;
-}
-
-/// Fetches contacts in `sector` from a peer near its middle, whose table is finer there.
-async fn refresh_sector(membership: &Membership, sector: AddressRange) {
-    let _permit = (membership
-        .network
-        .load()
-        .acquire_permit(Priority::Maintenance))
-    .await;
-    let middle = sector.start().wrapping_add((sector.length() / 2) as u32);
-    let routed_addresses: Vec<PeerAddress> = membership.update_state(|state| {
-        let routes = select_nearest(state.iter_routes(), middle, SAMPLE_SOURCE_COUNT);
-        let chosen = membership.environment.with_rng(|rng| routes.sample(rng, 2));
-        chosen.map(|route| route.address.clone()).collect()
-    });
-    for address in routed_addresses {
-        let result = membership
-            .send_request(
-                &address,
-                &MembershipRequest::Sample(sector),
-                REQUEST_TIMEOUT,
-            )
-            .await;
-        if let Ok(MembershipReply::Contacts(mut contacts)) = result.map(|response| response.reply) {
-            contacts.truncate(MAX_SAMPLE_CONTACTS + SHARED_CONTACT_COUNT);
-            contacts.retain(|contact| sector.contains(contact.address.peer_id.position()));
-            // In their given order, every table would keep the last peer of each cell.
-            membership.environment.with_rng(|rng| contacts.shuffle(rng));
-            return membership.update_state(|state| {
-                state.store_public_contacts(contacts.clone());
-                contacts
-                    .into_iter()
-                    .for_each(|contact| state.add_contact(contact));
-            });
-        }
-    }
 }

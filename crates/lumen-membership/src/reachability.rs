@@ -109,7 +109,9 @@ impl Membership {
         });
         let response = self.send_request(address, &request, REQUEST_TIMEOUT).await;
         let records = match response.ok()?.reply {
-            MembershipReply::Holders { records, .. } => records.0,
+            MembershipReply::Holders { records, .. } => {
+                Vec::from_iter(records.0.iter().map(|content| content.record.clone()))
+            }
             MembershipReply::Referral { responder, .. } => vec![responder.signed.record.clone()],
             _ => return None,
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::{FusedStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::{Compressed, PeerAddress, Reachability};
+use lumen_net::{Compressed, NetError, PeerAddress, Reachability, RetryClass};
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until};
 
@@ -14,8 +14,8 @@ use super::message::{
     MembershipReply, MembershipRequest, MembershipResponse, PeerEntry, PeerQuery, QueryScope,
 };
 use super::record::{create_connected_address, is_address_bounded};
-use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
-use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
+use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate};
+use super::timing::REQUEST_TIMEOUT;
 use super::view::MAX_MEMBERS;
 use super::{Membership, PeerRecord};
 use crate::message::MAX_NEAREST_CONTACTS;
@@ -23,10 +23,6 @@ use crate::message::MAX_NEAREST_CONTACTS;
 const MAX_PARALLEL_QUERIES: usize = 12;
 /// The routes nearest to the target with which a search starts.
 const INITIAL_ROUTE_COUNT: usize = 16;
-/// A query through an introducer takes 2 round trips. After 3, a further peer is asked.
-const HEDGE_ROUND_TRIPS: u32 = 3;
-/// A returning peer asks peers that have just responded directly.
-const RETURN_HEDGE_ROUND_TRIPS: u32 = 2;
 /// A hedge that saturation causes adds to the saturation.
 const HEDGE_QUEUING_DELAYS: u32 = 3;
 /// The seeds without a ring that are asked again when no other candidate is left.
@@ -87,6 +83,8 @@ pub(super) struct Search<'a> {
     pub asks_requesters: bool,
     /// Hedges sooner, and doubles the queries each time. Referrals repeat the offline peers that seeds have named.
     pub is_return: bool,
+    /// Whether a peer was too busy to answer, so that its known range is missing from `claimed_ranges`.
+    pub has_busy_peer: bool,
     pub referrers: Vec<Referrer>,
     /// The known ranges of all responders, also of seeds whose query then failed.
     pub claimed_ranges: Vec<AddressRange>,
@@ -118,6 +116,7 @@ impl<'a> Search<'a> {
             stops_at_neighbor: false,
             asks_requesters: false,
             is_return: false,
+            has_busy_peer: false,
             referrers: Vec::new(),
             claimed_ranges: Vec::new(),
         }
@@ -132,11 +131,11 @@ impl<'a> Search<'a> {
         let peer_id = address.peer_id;
         if is_address_bounded(&address) && self.seen_ids.insert(peer_id) {
             let distance = get_ring_distance(peer_id.position(), self.preferred_position);
-            let rank = rank_candidate(
-                distance,
-                self.membership.network.has_direct_path(&address),
-                self.known_length,
-            );
+            let network = &self.membership.network;
+            // A busy peer is at least as slow as an introducer.
+            let is_fast =
+                network.has_direct_path(&address) && !network.load().is_peer_busy(&peer_id);
+            let rank = rank_candidate(distance, is_fast, self.known_length);
             self.candidates.insert((rank, peer_id), address);
         }
     }
@@ -144,11 +143,8 @@ impl<'a> Search<'a> {
     /// Adds the nearest routes and every recent peer.
     pub fn add_local_candidates(&mut self) {
         let addresses: Vec<_> = self.membership.update_state(|state| {
-            let routes = select_nearest(
-                state.iter_routes(),
-                self.preferred_position,
-                INITIAL_ROUTE_COUNT,
-            );
+            let routes =
+                state.list_nearest_routes(self.preferred_position, INITIAL_ROUTE_COUNT, |_| true);
             routes
                 .into_iter()
                 .map(|route| route.address.clone())
@@ -206,12 +202,18 @@ impl<'a> Search<'a> {
         let (membership, request) = (self.membership, &MembershipRequest::Query(self.query));
         let mut queries = FuturesUnordered::new();
         let (mut has_informed_seed, mut hedged_at) = (false, Instant::now());
+        // The peers whose queries are running, oldest first.
+        let mut asked_ids = Vec::new();
+        let is_lookup = matches!(self.query.scope, QueryScope::Holders);
+        let mut is_direct_lookup = false;
         let mut ringless_seeds: Vec<PeerAddress> = Vec::new();
         loop {
             while queries.len() < self.parallelism
                 && let Some(address) = self.take_candidate()
             {
                 hedged_at = Instant::now();
+                asked_ids.push(address.peer_id);
+                is_direct_lookup = is_lookup && membership.network.has_direct_path(&address);
                 queries.push(async move {
                     (
                         address.peer_id,
@@ -232,23 +234,26 @@ impl<'a> Search<'a> {
                 }
                 continue;
             }
-            let round_trip_time = *membership.round_trip_time.lock();
-            let (round_trip_count, increase) = match self.is_return {
-                true => (RETURN_HEDGE_ROUND_TRIPS, self.parallelism),
-                false => (HEDGE_ROUND_TRIPS, 1),
-            };
-            let hedge_delay = (round_trip_time * round_trip_count)
-                .clamp(TYPICAL_ROUND_TRIP, SLOW_ROUND_TRIP)
+            let increase = if self.is_return { self.parallelism } else { 1 };
+            let hedge_delay = (membership.response_times.lock())
+                .get_hedge_delay(self.is_return, is_direct_lookup)
                 + membership.network.load().get_backlog_margin()
                 + HEDGE_QUEUING_DELAYS * membership.network.get_queuing_delay();
             let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
             tokio::select! {
                 biased;
                 Some((peer_id, result)) = queries.next() => {
+                    self.has_busy_peer |= matches!(result, Err(NetError::Overloaded(_) | NetError::Closed));
                     let answer = result.ok().and_then(|response| self.handle_response(peer_id, response));
                     if answer.is_some() {
+                        // The peers that were asked earlier are probably offline, and their queries end here.
+                        let overtaken_ids = asked_ids.iter().take_while(|id| **id != peer_id);
+                        for id in overtaken_ids {
+                            membership.update_state(|state| state.table.remove_route(id.position()));
+                        }
                         return answer;
                     }
+                    asked_ids.retain(|id| *id != peer_id);
                 }
                 seed = seeds.next(), if !seeds.is_terminated() => {
                     let Some((address, response)) = seed else { continue };
@@ -279,7 +284,10 @@ impl<'a> Search<'a> {
                 }
                 () = sleep_until(hedged_at + hedge_delay), if can_hedge => {
                     hedged_at = Instant::now();
-                    self.parallelism = MAX_PARALLEL_QUERIES.min(self.parallelism + increase);
+                    // A view is searched once per epoch, when silent seeds may have emptied the budget.
+                    if !is_lookup || membership.network.load().try_retry(RetryClass::Foreground, increase) {
+                        self.parallelism = MAX_PARALLEL_QUERIES.min(self.parallelism + increase);
+                    }
                 }
             }
         }
@@ -297,6 +305,7 @@ impl<'a> Search<'a> {
                 range,
                 records: Compressed(records),
             } if expects_holders => {
+                let records = Vec::from_iter(records.iter().map(|content| content.record.clone()));
                 let is_valid = range.contains(self.query.target)
                     && records.len() <= MAX_MEMBERS + 1
                     && records.iter().all(|record| record.is_bounded());
@@ -326,15 +335,28 @@ impl<'a> Search<'a> {
             MembershipReply::Referral {
                 responder,
                 member_ids,
-                contacts,
+                mut contacts,
             } if responder.signed.record.peer_id() == responder_id => {
                 self.referrers.push(Referrer {
                     entry: responder,
                     member_ids,
                 });
+                contacts.truncate(MAX_REFERRAL_CONTACTS);
+                // With these routes, the next search does not depend on the same referrer.
+                if !response.known_range.is_empty() && !self.stops_at_neighbor {
+                    self.membership.update_state(|state| {
+                        // Unlike a route, a stored contact outlasts a timeout.
+                        if state.contacts.is_first_join_pending() {
+                            state.store_public_contacts(contacts.clone());
+                        }
+                        contacts
+                            .iter()
+                            .for_each(|contact| state.add_contact(contact.clone()))
+                    });
+                }
                 let has_ring = self.claimed_ranges.iter().any(|range| !range.is_empty());
                 if has_ring || self.referrers.len() < MAX_RINGLESS_REFERRERS {
-                    for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {
+                    for contact in contacts {
                         self.add_candidate(contact.address);
                     }
                 } else if self.referrers.len() == MAX_RINGLESS_REFERRERS {

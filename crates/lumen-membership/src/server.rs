@@ -3,24 +3,23 @@
 use std::collections::BTreeSet;
 
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress, encode_message};
+use lumen_net::{Compressed, NetError, PeerAddress, encode_message};
 
 use super::message::{
     Contact, MAX_PUSH_ENTRIES, MembershipReply, MembershipRequest, PeerQuery, QueryScope,
 };
 use super::record::Fingerprint;
 use super::routing::{
-    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, RoutingEntry, get_ring_distance, select_nearest,
-    select_spread,
+    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, RoutingEntry, get_ring_distance, select_spread,
 };
 use super::state::{EntrySource, MembershipState};
-use super::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::Member;
 use crate::message::MAX_NEAREST_CONTACTS;
-use crate::state::compute_digest;
 
 /// The same for the holders that a peer near the target names, which are all dialed.
 const MAX_NAMED_HOLDERS: usize = 6;
+const NEAREST_DELEGATE_COUNT: usize = 2;
+const PUBLIC_DELEGATE_COUNT: usize = 3;
 /// The range of a holders reply extends this fraction of the known range to each side of the
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
@@ -28,6 +27,8 @@ const HOLDERS_RADIUS_DIVISOR: u64 = 8;
 const MAX_PREFERRED_HOLDERS: usize = 38;
 /// The range of a view is shortened if the reply then fits in an exchange, which saves a handshake.
 const MAX_PREFERRED_VIEW_BYTES: usize = 34_000;
+/// What an entry adds to its record: the signature, the other fields and their lengths.
+const MAX_ENTRY_OVERHEAD_BYTES: usize = 92;
 
 /// Applies `request` and returns its reply, if it has one.
 pub(super) fn handle_request(
@@ -46,7 +47,7 @@ pub(super) fn handle_request(
                 .links
                 .record_heartbeat(remote_id, known_range, covered_range, state.now);
             state.apply_entries(Vec::from_iter(entry), EntrySource::Peer(remote_id))?;
-            MembershipReply::Digest(compute_digest(state, known_range))
+            MembershipReply::Digest(state.get_digest(known_range))
         }
         MembershipRequest::Compare {
             known_range,
@@ -101,10 +102,9 @@ pub(super) fn handle_request(
             if !holders.is_empty() {
                 return Ok(Some(MembershipReply::Contacts(holders)));
             }
-            let routes = state.iter_routes().filter(|route| {
+            let routes = state.list_nearest_routes(target, MAX_NEAREST_CONTACTS, |route| {
                 route.public_uptime_seconds.is_some() && route.address.peer_id != remote_id
             });
-            let routes = select_nearest(routes, target, MAX_NEAREST_CONTACTS);
             match state.view.known_range() {
                 // It saves the sender a query, with each of its contacts after a mass restart.
                 AddressRange::EMPTY => create_referral(state, routes),
@@ -166,7 +166,7 @@ fn compute_difference(
 }
 
 /// Counts the reply to `query` if it is a view, and returns whether nearer peers should send it
-/// instead. In a small ring, a ticket's contact would otherwise send a view for every join.
+/// instead.
 fn should_delegate_query(state: &mut MembershipState, query: PeerQuery) -> bool {
     if !matches!(query.scope, QueryScope::View { .. }) {
         return false;
@@ -174,64 +174,90 @@ fn should_delegate_query(state: &mut MembershipState, query: PeerQuery) -> bool 
     let own_distance = get_ring_distance(state.own.position, query.target);
     let nearer_members = (state.view.iter_online())
         .filter(|member| get_ring_distance(member.position, query.target) < own_distance);
-    if state.views_settled_at > state.now + SLOW_ROUND_TRIP / 2 && nearer_members.count() > 1 {
-        return true;
-    }
-    state.views_settled_at = (state.views_settled_at.max(state.now) + TYPICAL_ROUND_TRIP)
-        .min(state.now + SLOW_ROUND_TRIP);
-    false
+    let is_among_nearest =
+        nearer_members.take(NEAREST_DELEGATE_COUNT).count() < NEAREST_DELEGATE_COUNT;
+    !(state.response_load).try_admit_view(is_among_nearest, state.now)
+}
+
+/// The peers that send the view of `target` under any load, and a few that need no introducer. The
+/// referral then has under 1 kB, which an upload limit admits at once.
+fn list_delegates(state: &MembershipState, target: Address) -> Vec<RoutingEntry<&PeerAddress>> {
+    let mut routes = state.list_nearest_routes(target, NEAREST_DELEGATE_COUNT, |_| true);
+    routes.extend(
+        state.list_nearest_routes(target, PUBLIC_DELEGATE_COUNT, |route| {
+            route.public_uptime_seconds.is_some()
+                && routes.iter().all(|other| other.position != route.position)
+        }),
+    );
+    routes
 }
 
 fn answer_query(state: &mut MembershipState, query: PeerQuery) -> MembershipReply {
     let known_range = state.view.known_range();
-    if !known_range.contains(query.target) || should_delegate_query(state, query) {
-        let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
+    if !known_range.contains(query.target) {
+        let routes = state.list_nearest_routes(query.target, MAX_REFERRAL_CONTACTS, |_| true);
         return create_referral(state, routes);
+    }
+    if should_delegate_query(state, query) {
+        return create_referral(state, list_delegates(state, query.target));
     }
     match query.scope {
         QueryScope::Holders => {
             let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
-            let list_holders = |radius| {
-                let range = restrict_to_radius(known_range, query.target, radius);
-                let members = state
-                    .iter_online()
-                    .filter(|member| member.is_relevant_to(range));
-                (
-                    range,
-                    Vec::from_iter(members.map(|member| member.signed.record.clone())),
-                )
-            };
-            let (range, records) = [radius, radius / 2, radius / 4]
-                .into_iter()
-                .map(list_holders)
-                .find(|(_, records)| records.len() <= MAX_PREFERRED_HOLDERS)
-                .unwrap_or_else(|| list_holders(radius));
-            let records = lumen_net::Compressed(records);
+            let iter_members =
+                |range| (state.iter_online()).filter(move |member| member.is_relevant_to(range));
+            let ranges = [radius, radius / 2, radius / 4]
+                .map(|radius| restrict_to_radius(known_range, query.target, radius));
+            let range = (ranges.into_iter())
+                .find(|range| iter_members(*range).count() <= MAX_PREFERRED_HOLDERS)
+                .unwrap_or(ranges[0]);
+            let records = iter_members(range).map(|member| member.signed.content.clone());
+            let records = Compressed(records.collect());
             MembershipReply::Holders { range, records }
         }
-        QueryScope::View { excluded_range } => {
-            let create_reply = |range| MembershipReply::Found {
-                range,
-                entries: lumen_net::Compressed(
-                    (state.iter_online())
-                        .filter(|member| {
-                            member.is_relevant_to(range) && !member.is_relevant_to(excluded_range)
-                        })
-                        .map(|member| member.to_entry(state.now))
-                        .collect(),
-                ),
-            };
-            let shorter_ranges = [3, 4, 6].map(|divisor| {
-                restrict_to_radius(known_range, query.target, known_range.length() / divisor)
-            });
-            (std::iter::once(known_range).chain(shorter_ranges))
-                .map(create_reply)
-                .find(|reply| {
-                    encode_message(reply).is_ok_and(|bytes| bytes.len() <= MAX_PREFERRED_VIEW_BYTES)
-                })
-                .unwrap_or_else(|| create_reply(known_range))
-        }
+        QueryScope::View { excluded_range } => create_view(state, query.target, excluded_range),
     }
+}
+
+/// Only a view whose uncompressed size exceeds [`MAX_PREFERRED_VIEW_BYTES`] is encoded to measure it.
+fn create_view(
+    state: &MembershipState,
+    target: Address,
+    excluded_range: AddressRange,
+) -> MembershipReply {
+    let known_range = state.view.known_range();
+    let iter_members = |range| {
+        (state.iter_online()).filter(move |member| {
+            member.is_relevant_to(range) && !member.is_relevant_to(excluded_range)
+        })
+    };
+    let create_reply = |range| MembershipReply::Found {
+        range,
+        entries: Compressed(Vec::from_iter(
+            iter_members(range).map(|member| member.to_entry(state.now)),
+        )),
+    };
+    let estimate_bytes = |range| {
+        let lengths = iter_members(range).map(|member| member.signed.content.as_bytes().len());
+        lengths
+            .map(|length| length + MAX_ENTRY_OVERHEAD_BYTES)
+            .sum::<usize>()
+    };
+    let (reply, raw_bytes) = (create_reply(known_range), estimate_bytes(known_range));
+    let compressed_bytes = match raw_bytes {
+        ..=MAX_PREFERRED_VIEW_BYTES => raw_bytes,
+        _ => encode_message(&reply).map_or(0, |bytes| bytes.len()),
+    };
+    if compressed_bytes <= MAX_PREFERRED_VIEW_BYTES {
+        return reply;
+    }
+    [3, 4, 6]
+        .map(|divisor| restrict_to_radius(known_range, target, known_range.length() / divisor))
+        .into_iter()
+        .find(|range| {
+            estimate_bytes(*range) * compressed_bytes / raw_bytes <= MAX_PREFERRED_VIEW_BYTES
+        })
+        .map_or(reply, create_reply)
 }
 
 /// The part of `range` within `radius` of `center`, which `range` contains.

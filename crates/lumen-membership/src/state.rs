@@ -1,10 +1,10 @@
 //! The membership state of one peer and its transitions. No I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
+use lumen_core::{Address, AddressRange, PeerId, SecretKey, Timestamp};
 use lumen_net::{NetError, PeerAddress};
 use tokio::time::Instant;
 
@@ -17,13 +17,26 @@ use super::network_time::{ClockReading, NetworkTime};
 use super::probe_scheduler::ProbeScheduler;
 use super::public_contacts::PublicContact;
 use super::record::{Fingerprint, MachineHash, SignedRecord, is_address_bounded};
-use super::routing::{RoutingEntry, RoutingTable};
+use super::response_load::ResponseLoad;
+use super::routing::{RoutingEntry, RoutingTable, select_nearest, take_ends};
 use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
 use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
 use super::{PeerRecord, extent};
 
 /// With two, each member that asks learns of one other than itself.
 const MAX_RINGLESS_MEMBERS: usize = 2;
+
+/// Exceeds the links of a settled peer.
+const MAX_CACHED_DIGESTS: usize = 32;
+
+/// What each response needs from the view. A pass over the members would cost more than the response.
+#[derive(Default)]
+struct ViewCache {
+    /// By the known range of the remote side.
+    digests: Vec<(AddressRange, Fingerprint)>,
+    /// Whether each machine of the view has an online peer. Empty until it is needed.
+    machine_states: BTreeMap<MachineHash, bool>,
+}
 
 /// Where entries come from.
 #[derive(Clone, Copy)]
@@ -44,6 +57,7 @@ pub(super) struct MembershipState {
     /// Whether further own records announce a departure.
     pub has_departed: bool,
     pub view: View,
+    view_cache: ViewCache,
     pub links: HeartbeatLinks,
     pub duplicates: DuplicateDetector,
     pub table: RoutingTable<PeerAddress>,
@@ -59,8 +73,7 @@ pub(super) struct MembershipState {
     pub prober_id: Option<PeerId>,
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
-    /// When the views sent so far are paid for, at one per typical round trip.
-    pub views_settled_at: Instant,
+    pub response_load: ResponseLoad,
     pub epoch: u64,
     /// The sum of this epoch's clock jumps. The monotonic clock may have missed that much time.
     jump_sum: Duration,
@@ -68,7 +81,6 @@ pub(super) struct MembershipState {
     pub view_generation: u64,
     /// Whether the known range has been sufficient since the view was last discarded.
     pub is_discovered: bool,
-    pub discovered_at: Instant,
     /// Other peers that have joined before and now lack a ring, as referrals have reported.
     pub ringless_member_ids: BTreeSet<PeerId>,
     /// Whether anything changed that the published neighborhood or the links depend on.
@@ -107,6 +119,7 @@ impl MembershipState {
             peer_key,
             replication,
             view: View::new(own.position),
+            view_cache: ViewCache::default(),
             links: HeartbeatLinks::default(),
             duplicates: DuplicateDetector::default(),
             table: RoutingTable::new(own.position),
@@ -120,12 +133,11 @@ impl MembershipState {
             was_in_small_group: false,
             prober_id: None,
             last_message_at: now,
-            views_settled_at: now,
+            response_load: ResponseLoad::default(),
             epoch: 0,
             jump_sum: Duration::ZERO,
             view_generation: 0,
             is_discovered: false,
-            discovered_at: now,
             ringless_member_ids: BTreeSet::new(),
             has_changed: false,
             has_pending_work: false,
@@ -189,23 +201,58 @@ impl MembershipState {
             if self.is_discovered {
                 self.remove_departed_samples();
             }
-            self.update_view_clocks();
+            if !self.time.is_view_clock_current(machine, reading) {
+                self.update_view_clocks();
+            }
         }
     }
 
     /// Ends the votes of the machines that are not known to be online. This follows only a response, so
     /// an isolated peer continues the network time that it had.
     fn remove_departed_samples(&mut self) {
-        let online_machines = BTreeSet::from_iter(self.view.iter_online().map(|it| it.machine));
-        let offline_members = self
-            .view
-            .iter()
-            .filter(|it| it.liveness == Liveness::Offline);
-        let offline_machines = BTreeSet::from_iter(offline_members.map(|it| it.machine));
+        self.validate_view_cache();
+        let machine_states = &mut self.view_cache.machine_states;
+        if machine_states.is_empty() {
+            for member in (self.view.iter()).filter(|it| it.liveness != Liveness::OutOfRange) {
+                *machine_states.entry(member.machine).or_default() |= member.is_online();
+            }
+        }
         self.time.retain_samples(self.now, |machine, age| {
-            online_machines.contains(machine)
-                || age < DETECTION_TIME && !offline_machines.contains(machine)
+            (machine_states.get(machine).copied()).unwrap_or(age < DETECTION_TIME)
         });
+    }
+
+    fn validate_view_cache(&mut self) {
+        if self.has_changed {
+            self.view_cache = ViewCache::default();
+        }
+    }
+
+    /// Brings everything that depends on the view up to date. Returns whether the view had changed.
+    pub fn apply_changes(&mut self) -> bool {
+        self.validate_view_cache();
+        if self.has_changed {
+            self.trim_view();
+            self.update_view_clocks();
+            self.links.request_selection();
+            self.probes.invalidate_contacts();
+        }
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// The XOR of the fingerprints of [`Self::iter_shared`].
+    pub fn get_digest(&mut self, remote_range: AddressRange) -> Fingerprint {
+        self.validate_view_cache();
+        if let Some((_, digest)) =
+            (self.view_cache.digests.iter()).find(|(range, _)| *range == remote_range)
+        {
+            return *digest;
+        }
+        let shared = self.iter_shared(remote_range);
+        let digest = shared.fold(0, |digest, member| digest ^ member.fingerprint());
+        self.view_cache.digests.truncate(MAX_CACHED_DIGESTS - 1);
+        self.view_cache.digests.push((remote_range, digest));
+        digest
     }
 
     /// Passes the clocks of the online members to network time.
@@ -261,9 +308,9 @@ impl MembershipState {
     /// Marks the neighborhood as known. Remembered neighbors that are absent from it count as lost.
     pub fn finish_discovery(&mut self) {
         self.is_discovered = true;
-        self.discovered_at = self.now;
         self.has_changed = true;
         self.ringless_member_ids.clear();
+        self.probes.has_initial_contacts = false;
         let absent = self
             .contacts
             .neighbors
@@ -566,7 +613,10 @@ impl MembershipState {
     /// Offers `contact` to the routing table, which holds the peers outside the view.
     pub fn add_contact(&mut self, contact: Contact) {
         let position = contact.address.peer_id.position();
-        if is_address_bounded(&contact.address) && !self.view.known_range().contains(position) {
+        if is_address_bounded(&contact.address)
+            && position != self.own.position
+            && !self.view.known_range().contains(position)
+        {
             self.table.insert_route(RoutingEntry {
                 position,
                 seen_at_seconds: self.get_elapsed_seconds() - i64::from(contact.age_seconds),
@@ -576,32 +626,49 @@ impl MembershipState {
         }
     }
 
-    /// The online members, and the routing table outside the known range.
-    pub fn iter_routes(&self) -> impl Iterator<Item = RoutingEntry<&PeerAddress>> {
+    /// The online members, and the routing table outside the known range, each clockwise from `start`.
+    fn split_routes(
+        &self,
+        start: Address,
+    ) -> (
+        impl DoubleEndedIterator<Item = RoutingEntry<&PeerAddress>>,
+        impl DoubleEndedIterator<Item = RoutingEntry<&PeerAddress>>,
+    ) {
         let seen_at_seconds = self.get_elapsed_seconds();
-        let members = self.view.iter_online().map(move |member| RoutingEntry {
+        let members = self.view.iter_from(start).filter(|it| it.is_online());
+        let members = members.map(move |member| RoutingEntry {
             position: member.position,
             seen_at_seconds,
-            public_uptime_seconds: member
-                .signed
-                .record
-                .address
-                .is_public
+            public_uptime_seconds: (member.signed.record.address.is_public)
                 .then(|| member.uptime.get_seconds(self.now)),
             address: &member.signed.record.address,
         });
         let known_range = self.view.known_range();
-        members.chain(
-            self.table
-                .iter()
-                .filter(move |route| !known_range.contains(route.position)),
+        let routes = self.table.iter_from(start);
+        (
+            members,
+            routes.filter(move |route| !known_range.contains(route.position)),
         )
     }
-}
 
-pub(super) fn compute_digest(state: &MembershipState, remote_range: AddressRange) -> Fingerprint {
-    let shared = state.iter_shared(remote_range);
-    shared.fold(0, |digest, member| digest ^ member.fingerprint())
+    /// The online members, and the routing table outside the known range.
+    pub fn iter_routes(&self) -> impl Iterator<Item = RoutingEntry<&PeerAddress>> {
+        let (members, routes) = self.split_routes(self.own.position);
+        members.chain(routes)
+    }
+
+    /// The `count` of [`Self::iter_routes`] that satisfy `is_selected` and are nearest to `target`, nearest first.
+    pub fn list_nearest_routes(
+        &self,
+        target: Address,
+        count: usize,
+        is_selected: impl Fn(&RoutingEntry<&PeerAddress>) -> bool,
+    ) -> Vec<RoutingEntry<&PeerAddress>> {
+        let (members, routes) = self.split_routes(target);
+        let mut nearest = take_ends(members.filter(&is_selected), count);
+        nearest.extend(take_ends(routes.filter(&is_selected), count));
+        select_nearest(nearest, target, count)
+    }
 }
 
 /// The peers around this one.

@@ -193,6 +193,13 @@ impl View {
         self.members.values().map(Box::as_ref)
     }
 
+    /// All members, clockwise from `start`.
+    pub fn iter_from(&self, start: Address) -> impl DoubleEndedIterator<Item = &Member> {
+        let key = (start.wrapping_sub(self.own_position), PeerId([0; 32]));
+        let members = self.members.range(key..).chain(self.members.range(..key));
+        members.map(|(_, member)| member.as_ref())
+    }
+
     /// The online members, clockwise from the own position.
     pub fn iter_online(&self) -> impl DoubleEndedIterator<Item = &Member> + Clone {
         self.iter().filter(|member| member.is_online())

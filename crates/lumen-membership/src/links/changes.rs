@@ -63,7 +63,11 @@ impl HeartbeatLinks {
         let timeout = UNRESPONSIVE_LINK_TIMEOUT + compute_saturation_delay(view.queuing_delay);
         let monitored = self.links.values().filter(|link| link.is_monitored());
         let failure_times = monitored.filter_map(|link| Some(link.unanswered_since? + timeout));
-        let suspected = view.iter_online().filter(|member| member.has_failed());
+        let members = self.selected_until.is_none().then(|| view.iter_online());
+        let suspected = members
+            .into_iter()
+            .flatten()
+            .filter(|member| member.has_failed());
         let expiry_times = suspected.map(|member| member.changed_at + SUSPICION_TIMEOUT);
         let delays = failure_times
             .chain(expiry_times)
@@ -165,6 +169,9 @@ impl HeartbeatLinks {
         view: &View,
         now: Instant,
     ) -> Vec<(PeerId, BTreeMap<PeerId, PeerChange>)> {
+        if (self.links.values()).all(|link| link.queued_changes.is_empty()) {
+            return Vec::new();
+        }
         let is_responsive = |link_id: &PeerId, link: &HeartbeatLink| {
             !link.is_unresponsive(view.get_member(*link_id), now)
         };

@@ -64,6 +64,8 @@ struct HeartbeatLink {
     heard_at: Option<Instant>,
     /// When the remote side last pushed or compared. That shows that it is alive, but replaces no heartbeat.
     pushed_at: Option<Instant>,
+    /// When any datagram of the remote side last arrived.
+    arrived_at: Option<Instant>,
     /// When the remote side last asked for pushes.
     subscribed_at: Option<Instant>,
     /// `None` if a heartbeat is due at once.
@@ -107,8 +109,11 @@ impl HeartbeatLink {
         // An incoming heartbeat replaces an outgoing one, but only a response carries a clock sample.
         let is_scheduled = self.heartbeat_interval.is_some_and(|interval| {
             self.heartbeat_sent_at.is_none_or(|sent_at| {
-                now - sent_at >= REFRESH_INTERVAL
-                    || (now - sent_at >= interval && !self.was_heard_within(interval, now))
+                // Other datagrams show that the peer is alive, but compare no digests.
+                let is_known_alive = self.was_heard_within(interval, now)
+                    || (self.was_heard_within(SHORTCUT_INTERVAL, now)
+                        && self.arrived_at.is_some_and(|time| now - time < interval));
+                now - sent_at >= REFRESH_INTERVAL || (now - sent_at >= interval && !is_known_alive)
             })
         });
         !self.is_heartbeat_running && (is_scheduled || self.is_probe_requested)
@@ -122,6 +127,8 @@ pub(super) struct HeartbeatLinks {
     covered_extents: [u32; 2],
     /// When the latest comparison of views started.
     compared_at: Option<Instant>,
+    /// Until then, [`Self::select_links`] would change nothing unless a link is silent.
+    selected_until: Option<Instant>,
     change_budget: Budget,
     shortcut_budget: Budget,
     /// Whether the maintenance loop should run before its next tick.
@@ -130,13 +137,26 @@ pub(super) struct HeartbeatLinks {
 
 impl HeartbeatLinks {
     pub fn request_selection(&mut self) {
-        self.has_pending_work = true;
+        (self.selected_until, self.has_pending_work) = (None, true);
+    }
+
+    /// False while no member is failing and nothing has changed, so that a tick needs no pass over the view.
+    pub fn needs_selection(&self, now: Instant) -> bool {
+        self.selected_until.is_none_or(|time| now >= time)
+            || (self.links.values()).any(|link| link.unanswered_since.is_some())
     }
 
     /// Chooses the links for the current view, and drops expired subscribers. Returns the peers
     /// whose pushes this one no longer needs.
     pub fn select_links(&mut self, own_id: PeerId, view: &View, now: Instant) -> Vec<PeerId> {
         let own_position = own_id.position();
+        let has_failure = view.iter().any(|member| {
+            member.has_failed() && (member.is_online() || now - member.changed_at < DETECTION_TIME)
+        });
+        let has_temporary_link = (self.links.values())
+            .any(|link| link.is_probe_requested || link.unanswered_since.is_some());
+        self.selected_until =
+            (!has_failure && !has_temporary_link).then(|| now + SUBSCRIPTION_LIFETIME);
         for link in self.links.values_mut() {
             (link.heartbeat_interval, link.level) = (None, None);
             link.max_queuing_delay = link.max_queuing_delay.max(view.queuing_delay);
@@ -313,7 +333,9 @@ impl HeartbeatLinks {
     /// Records the response of `peer_id` to a heartbeat.
     pub fn record_response(&mut self, peer_id: PeerId, known_range: AddressRange, now: Instant) {
         if let Some(link) = self.links.get_mut(&peer_id) {
-            link.known_range = Some(known_range);
+            if link.known_range.replace(known_range) != Some(known_range) {
+                self.selected_until = None;
+            }
             link.heard_at = Some(now);
             (link.unanswered_since, link.max_queuing_delay) = (None, Duration::ZERO);
             self.has_pending_work |= link.needs_comparison;
@@ -337,7 +359,7 @@ impl HeartbeatLinks {
         let link = self.links.entry(peer_id).or_default();
         if !link.is_heartbeat_running && !link.was_heard_within(HEARTBEAT_INTERVAL, now) {
             link.is_probe_requested = true;
-            self.has_pending_work = true;
+            self.request_selection();
         }
     }
 
@@ -360,7 +382,18 @@ impl HeartbeatLinks {
         for link in self.links.values_mut() {
             link.heartbeat_sent_at = None;
         }
-        self.has_pending_work = true;
+        self.request_selection();
+    }
+
+    /// Updates when the latest datagram of each monitored link arrived.
+    pub fn record_arrivals(&mut self, get_arrival_time: impl Fn(&PeerId) -> Option<Instant>) {
+        for (peer_id, link) in self
+            .links
+            .iter_mut()
+            .filter(|(_, link)| link.is_monitored())
+        {
+            link.arrived_at = get_arrival_time(peer_id);
+        }
     }
 
     /// Returns the peers whose heartbeat is due, each with whether its silence is a suspicion. Each needs

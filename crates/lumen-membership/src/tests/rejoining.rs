@@ -104,7 +104,7 @@ fn collect_contacts(
             address: peer,
         });
     }
-    let known = (neighbors.into_iter()).chain(table.iter().map(|route| *route.address));
+    let known = (neighbors.into_iter()).chain(table.iter_from(0).map(|route| *route.address));
     let contacts = known.filter_map(|peer| {
         Some(PublicContact {
             address: PeerAddress::new(peer.peer_id, Vec::new()),

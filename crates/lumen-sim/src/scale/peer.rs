@@ -28,6 +28,8 @@ pub struct PeerSetup {
     pub disk: SimulatedDisk,
     /// The network's replication parameter.
     pub replication: u8,
+    /// The rate limits.
+    pub network_options: NetworkOptions,
 }
 
 /// One process of a peer without a store. It advertises a complete slice of typical length.
@@ -55,7 +57,7 @@ impl MembershipPeer {
             transport,
             executor.clone(),
             SECRET,
-            NetworkOptions::default(),
+            setup.network_options.clone(),
         );
         let config = MembershipConfig {
             peer_key: setup.key.clone(),

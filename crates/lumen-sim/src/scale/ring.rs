@@ -44,6 +44,7 @@ impl MembershipRing {
             address: self.simulation.network().allocate_address(),
             disk: self.simulation.create_disk(),
             replication: self.replication,
+            network_options: Default::default(),
         };
         let peer = MembershipPeer::start(
             &self.simulation,

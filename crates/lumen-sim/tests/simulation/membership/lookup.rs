@@ -10,7 +10,7 @@ use lumen_sim::scale::TrueRing;
 use rand::RngExt;
 use tokio::time::Instant;
 
-use super::{create_ring, run_test};
+use super::{create_ring, run_test, sleep_seconds};
 
 #[test]
 fn lookups_return_exactly_the_holders() {
@@ -65,6 +65,19 @@ fn lookups_do_not_wait_for_the_timeouts_of_dead_hops() {
         });
         assert!(join_all(lookups).await.iter().all(Result::is_ok));
         assert!(start.elapsed() < Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn idle_peers_do_not_probe_the_contacts_that_their_ring_has_named() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 150).await;
+        sleep_seconds(120).await;
+        simulation.network().take_packet_kinds();
+        sleep_seconds(900).await;
+        let [probe_count, ..] = simulation.network().take_packet_kinds()["membership#9"];
+        let probes_per_peer = probe_count / ring.peers.len() as u64;
+        assert!(probes_per_peer < 25, "{probes_per_peer}");
     });
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_peer::membership::Freshness;
-use lumen_sim::scale::MembershipRing;
+use lumen_sim::scale::{MembershipPeer, MembershipRing, PeerSetup};
 use lumen_sim::{Direction, Simulation};
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
@@ -43,6 +43,54 @@ fn one_ticket_contact_serves_100_joins_per_second() {
         let datagrams_per_join = join_peers().await;
         assert!(datagrams_per_join < 10, "{datagrams_per_join}");
         assert_eq!(network.get_handshake_count(), 0);
+    });
+}
+
+#[test]
+fn ticket_contact_with_an_upload_limit_admits_every_waiting_peer() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 12).await;
+        ring.peers[0].setup.network_options.upload_bytes_per_second = Some(20_000);
+        ring.restart_peer(0).await;
+        sleep_seconds(20).await;
+        ring.add_peers(150, Duration::from_secs(5)).await;
+        let durations = join_all(ring.peers.iter().map(|peer| peer.wait_until_known())).await;
+        let max_duration = durations.into_iter().max().unwrap();
+        assert!(max_duration < Duration::from_secs(30), "{max_duration:?}");
+        ring.wait_until_exact(Duration::from_secs(60)).await;
+    });
+}
+
+#[test]
+fn new_peer_keeps_the_contacts_of_a_referral_and_claims_no_gap() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 100).await;
+        let (network, founder) = (simulation.network(), ring.peers[0].clone());
+        let known_range = founder.membership.get_neighborhood().known_range;
+        let key = std::iter::repeat_with(|| simulation.create_key())
+            .find(|key| !known_range.contains(key.peer_id().position()))
+            .unwrap();
+        let setup = PeerSetup {
+            key,
+            machine: simulation.allocate_machine(),
+            address: network.allocate_address(),
+            disk: simulation.create_disk(),
+            ..founder.setup.clone()
+        };
+        // The first search fails, and the second reaches only the founder.
+        network.partition_machines([setup.machine], Direction::Both);
+        let peer =
+            MembershipPeer::start(&simulation, setup, Vec::from_iter(ring.ticket.clone())).await;
+        sleep_seconds(4).await;
+        network.heal_partitions();
+        network.partition_machines([peer.setup.machine, founder.setup.machine], Direction::Both);
+        sleep_seconds(9).await;
+        founder.process.kill();
+        sleep_seconds(10).await;
+        assert!(!peer.membership.get_neighborhood().is_known);
+        network.heal_partitions();
+        ring.peers.push(peer);
+        ring.wait_until_exact(Duration::from_secs(40)).await;
     });
 }
 
