@@ -14,6 +14,8 @@ impl Membership {
         request: &MembershipRequest,
         time_limit: Duration,
     ) -> Result<MembershipResponse, NetError> {
+        // Saturation must not look like the failure of the remote peer.
+        let time_limit = time_limit + 4 * self.network.get_queuing_delay();
         (self.exchange_messages(address, request, time_limit, Delivery::DatagramsOrStream)).await
     }
 
@@ -30,8 +32,6 @@ impl Membership {
         let (sent_at, known_length) =
             self.update_state(|state| (state.now, state.view.known_range().length()));
         let expected_bytes = request.estimate_response_bytes(address.peer_id, known_length);
-        // Saturation must not look like the failure of the remote peer.
-        let time_limit = time_limit + 4 * self.network.get_queuing_delay();
         let result = (self.network)
             .exchange_messages(
                 address,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
-use lumen_net::Priority;
+use lumen_net::{MAX_PACKET_AGE, Priority};
 use rand::RngExt;
 use tokio::time::{sleep, timeout};
 
@@ -181,6 +181,10 @@ async fn search_range(
         // position, and others only as hedges.
         for address in seeds.drain(..) {
             search.add_candidate(address);
+        }
+        // The queue of a contact with more joins than it can serve is always full.
+        if failure_count > 0 {
+            search.query_timeout += MAX_PACKET_AGE;
         }
     }
     let answer = search

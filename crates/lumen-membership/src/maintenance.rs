@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress, Service, encode_message, get_next_tick};
+use lumen_net::{Delivery, NetError, PeerAddress, Service, encode_message, get_next_tick};
 use tokio::time::Instant;
 
 use super::Membership;
@@ -14,11 +14,13 @@ use super::links::PeerChange;
 use super::message::{
     MAX_PUSH_ENTRIES, MembershipReply, MembershipRequest, PeerEntry, create_unexpected_reply_error,
 };
+use super::pacing::compute_saturation_delay;
 use super::probes::start_probes;
 use super::record::{create_connected_address, truncate_address};
 use super::state::{EntrySource, MembershipState};
 use super::timing::{
-    DETECTION_TIME, REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP,
+    DETECTION_TIME, REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TICK_INTERVAL,
+    TYPICAL_ROUND_TRIP,
 };
 use super::view::Liveness;
 
@@ -32,6 +34,7 @@ const MAX_PUSH_BYTES: usize = 8800;
 pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let executor = &membership.environment.executor;
     let load = membership.network.load();
+    let mut tick = Instant::now();
     loop {
         let transport = membership.network.transport();
         let local_address = transport.get_local_address();
@@ -71,7 +74,10 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                     executor.spawn_detached(cancel_subscription(membership.clone(), peer_id));
                 }
             }
-            links.record_arrivals(|peer_id| membership.network.get_arrival_time(peer_id));
+            if now >= tick {
+                links.record_tick(now, |peer_id| membership.network.get_arrival_time(peer_id));
+                tick = get_next_tick(now, TICK_INTERVAL);
+            }
             for (peer_id, is_monitored) in links.start_heartbeats(now) {
                 executor.spawn_detached(probe_link(membership.clone(), peer_id, is_monitored));
             }
@@ -83,7 +89,6 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                     }
                 });
             }
-            let tick = get_next_tick(now, TICK_INTERVAL);
             (links.get_next_delay(&state.view, now))
                 .map_or(tick, |delay| tick.min(now + delay.max(BATCH_DELAY)))
         });
@@ -137,6 +142,8 @@ async fn probe_link(membership: Arc<Membership>, peer_id: PeerId, is_monitored: 
     if is_repeatable && is_remote_failure(&result) && membership.update_state(is_silent) {
         result = send_heartbeat(&membership, &address).await;
     }
+    let arrived_at = membership.network.get_arrival_time(&peer_id);
+    let is_dropping = membership.network.load().get_receive_delay() >= SLOW_ROUND_TRIP;
     membership.update_state(|state| {
         state.links.finish_heartbeat(peer_id);
         let is_unchanged = (state.view.get_member(peer_id)).is_some_and(|member| {
@@ -146,7 +153,9 @@ async fn probe_link(membership: Arc<Membership>, peer_id: PeerId, is_monitored: 
             && is_remote_failure(&result)
             && is_unchanged
             && is_silent(state)
-            && !state.links.is_silence_expected(peer_id, state.now)
+            && !state
+                .links
+                .is_silence_expected(peer_id, arrived_at, is_dropping, state.now)
         {
             tracing::debug!(?peer_id, ?result, "suspecting a neighbor");
             state.suspect_member(peer_id);
@@ -166,13 +175,18 @@ async fn send_heartbeat(membership: &Membership, address: &PeerAddress) -> Resul
             entry: is_entry_new.then(|| own.to_entry(state.now)),
         }
     });
+    // Under an overload, several heartbeats are more likely to get through than one with a long timeout.
+    let (queuing_delay, sent_at) = (membership.network.get_queuing_delay(), Instant::now());
+    let time_limit = HEARTBEAT_TIMEOUT + queuing_delay + compute_saturation_delay(queuing_delay);
     let response = membership
-        .send_request(address, &request, HEARTBEAT_TIMEOUT)
+        .exchange_messages(address, &request, time_limit, Delivery::DatagramsOrStream)
         .await?;
     let MembershipReply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
     };
+    let is_busy = membership.network.load().is_peer_busy(&address.peer_id);
     membership.update_state(|state| {
+        state.links.record_answer(address.peer_id, sent_at, is_busy);
         (state.links).record_response(address.peer_id, response.known_range, state.now);
         if digest != state.get_digest(response.known_range) {
             state.links.request_comparison(address.peer_id);

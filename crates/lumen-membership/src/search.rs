@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{FusedStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
@@ -83,6 +84,7 @@ pub(super) struct Search<'a> {
     pub asks_requesters: bool,
     /// Hedges sooner, and doubles the queries each time. Referrals repeat the offline peers that seeds have named.
     pub is_return: bool,
+    pub query_timeout: Duration,
     /// Whether a peer was too busy to answer, so that its known range is missing from `claimed_ranges`.
     pub has_busy_peer: bool,
     pub referrers: Vec<Referrer>,
@@ -116,6 +118,7 @@ impl<'a> Search<'a> {
             stops_at_neighbor: false,
             asks_requesters: false,
             is_return: false,
+            query_timeout: REQUEST_TIMEOUT,
             has_busy_peer: false,
             referrers: Vec::new(),
             claimed_ranges: Vec::new(),
@@ -200,6 +203,7 @@ impl<'a> Search<'a> {
     ) -> Option<Answer> {
         let mut seeds = std::pin::pin!(seeds.fuse());
         let (membership, request) = (self.membership, &MembershipRequest::Query(self.query));
+        let query_timeout = self.query_timeout;
         let mut queries = FuturesUnordered::new();
         let (mut has_informed_seed, mut hedged_at) = (false, Instant::now());
         // The peers whose queries are running, oldest first.
@@ -218,7 +222,7 @@ impl<'a> Search<'a> {
                     (
                         address.peer_id,
                         membership
-                            .send_request(&address, request, REQUEST_TIMEOUT)
+                            .send_request(&address, request, query_timeout)
                             .await,
                     )
                 });

@@ -74,6 +74,8 @@ struct HeartbeatLink {
     unanswered_since: Option<Instant>,
     /// The longest [`View::queuing_delay`] since `heard_at`.
     max_queuing_delay: Duration,
+    /// Whether the remote side reported a backlog in its latest response.
+    was_busy: bool,
     is_probe_requested: bool,
     /// A digest differed or a push was omitted since `compared_at`.
     needs_comparison: bool,
@@ -105,6 +107,7 @@ impl HeartbeatLink {
         self.is_probe_requested || self.heartbeat_interval == Some(HEARTBEAT_INTERVAL)
     }
 
+    /// Periodic heartbeats leave together, so `now` is the time of the latest tick.
     fn is_heartbeat_due(&self, now: Instant) -> bool {
         // An incoming heartbeat replaces an outgoing one, but only a response carries a clock sample.
         let is_scheduled = self.heartbeat_interval.is_some_and(|interval| {
@@ -129,6 +132,9 @@ pub(super) struct HeartbeatLinks {
     compared_at: Option<Instant>,
     /// Until then, [`Self::select_links`] would change nothing unless a link is silent.
     selected_until: Option<Instant>,
+    ticked_at: Option<Instant>,
+    /// When the latest heartbeat that has had a response was sent.
+    answered_heartbeat_at: Option<Instant>,
     change_budget: Budget,
     shortcut_budget: Budget,
     /// Whether the maintenance loop should run before its next tick.
@@ -385,8 +391,13 @@ impl HeartbeatLinks {
         self.request_selection();
     }
 
-    /// Updates when the latest datagram of each monitored link arrived.
-    pub fn record_arrivals(&mut self, get_arrival_time: impl Fn(&PeerId) -> Option<Instant>) {
+    /// Makes the periodic heartbeats due, unless a datagram of the link has recently arrived.
+    pub fn record_tick(
+        &mut self,
+        now: Instant,
+        get_arrival_time: impl Fn(&PeerId) -> Option<Instant>,
+    ) {
+        self.ticked_at = Some(now);
         for (peer_id, link) in self
             .links
             .iter_mut()
@@ -400,7 +411,7 @@ impl HeartbeatLinks {
     /// a call of [`Self::finish_heartbeat`].
     pub fn start_heartbeats(&mut self, now: Instant) -> Vec<(PeerId, bool)> {
         let due_links = self.links.iter_mut().filter(|(_, link)| {
-            link.is_heartbeat_due(now)
+            link.is_heartbeat_due(self.ticked_at.unwrap_or(now))
                 && (link.is_monitored() || self.shortcut_budget.try_charge(1, MAX_SHORTCUT_DEBT))
         });
         Vec::from_iter(due_links.map(|(peer_id, link)| {
@@ -410,6 +421,14 @@ impl HeartbeatLinks {
             link.unanswered_since.get_or_insert(now);
             (*peer_id, is_monitored)
         }))
+    }
+
+    /// Records that `peer_id` has answered the heartbeat that was sent at `sent_at`.
+    pub fn record_answer(&mut self, peer_id: PeerId, sent_at: Instant, is_busy: bool) {
+        self.answered_heartbeat_at = self.answered_heartbeat_at.max(Some(sent_at));
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            link.was_busy = is_busy;
+        }
     }
 
     pub fn finish_heartbeat(&mut self, peer_id: PeerId) {
@@ -431,10 +450,28 @@ impl HeartbeatLinks {
 
     /// Whether an overload explains the silence of `peer_id`. A suspicion and its refutation would add to
     /// the overload, because both go to every link of every neighbor.
-    pub fn is_silence_expected(&self, peer_id: PeerId, now: Instant) -> bool {
+    ///
+    /// A partition causes an overload too, which lasts until its peers are suspected. So the long wait needs a
+    /// sign that concerns this link: the peer was busy, it has sent another datagram at `arrived_at`, this
+    /// peer `is_dropping` datagrams, or no later heartbeat to another link has had a response.
+    pub fn is_silence_expected(
+        &self,
+        peer_id: PeerId,
+        arrived_at: Option<Instant>,
+        is_dropping: bool,
+        now: Instant,
+    ) -> bool {
         self.links.get(&peer_id).is_some_and(|link| {
+            let is_link_overloaded = link.was_busy
+                || is_dropping
+                || arrived_at > link.unanswered_since
+                || self.answered_heartbeat_at <= link.unanswered_since;
+            let queuing_delay = match is_link_overloaded {
+                true => link.max_queuing_delay,
+                false => SLOW_ROUND_TRIP,
+            };
             link.max_queuing_delay > SLOW_ROUND_TRIP
-                && !link.is_unanswered_for(OVERLOAD_SILENCE_FACTOR * link.max_queuing_delay, now)
+                && !link.is_unanswered_for(OVERLOAD_SILENCE_FACTOR * queuing_delay, now)
         })
     }
 
@@ -469,10 +506,38 @@ mod tests {
             let now = start + Duration::from_secs(seconds);
             view.queuing_delay = Duration::from_secs(delay_seconds);
             links.select_links(own_id, &view, now);
-            assert_eq!(links.is_silence_expected(link_id, now), expected);
+            assert_eq!(
+                links.is_silence_expected(link_id, None, false, now),
+                expected
+            );
         }
         links.record_response(link_id, AddressRange::FULL, start);
-        assert!(!links.is_silence_expected(link_id, start));
+        assert!(!links.is_silence_expected(link_id, None, false, start));
+    }
+
+    #[test]
+    fn overload_explains_no_long_silence_of_an_idle_peer_while_other_links_answer() {
+        let [own_id, link_id, other_id] = [1, 2, 3].map(|number| PeerId([number; 32]));
+        let (mut links, mut view, start) =
+            (HeartbeatLinks::default(), View::new(0), Instant::now());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        links.request_probe(link_id, start);
+        links.start_heartbeats(start);
+        view.queuing_delay = Duration::from_secs(4);
+        links.select_links(own_id, &view, start);
+        links.record_answer(other_id, get_time(1), false);
+        for (seconds, arrived_at, is_dropping, expected) in [
+            (15, None, false, true),
+            (16, None, false, false),
+            (63, Some(get_time(1)), false, true),
+            (63, None, true, true),
+        ] {
+            let is_expected =
+                links.is_silence_expected(link_id, arrived_at, is_dropping, get_time(seconds));
+            assert_eq!(is_expected, expected);
+        }
+        links.record_answer(link_id, start, true);
+        assert!(links.is_silence_expected(link_id, None, false, get_time(63)));
     }
 
     #[test]

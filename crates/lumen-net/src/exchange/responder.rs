@@ -286,7 +286,9 @@ impl Exchanges {
         self.send_replies(key, origin, replies);
         let Some(message) = message else { return false };
         // A notification completes work that is admitted already, and nobody would repeat it.
-        let is_refused = origin.is_busy && expects_response;
+        // Membership's responses cost little more than a refusal. They show that this peer is alive, and
+        // send joining peers elsewhere.
+        let is_refused = origin.is_busy && expects_response && service != Service::Membership;
         let Some(permit) = (!is_refused)
             .then(|| HandlerPermit::acquire(self, key))
             .flatten()

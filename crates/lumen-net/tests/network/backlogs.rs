@@ -40,7 +40,7 @@ impl Server {
         let request = (byte_count, Vec::<u8>::new());
         let response = client.send_short_request::<_, Vec<u8>>(
             &self.address,
-            Service::Membership,
+            Service::Read,
             &request,
             0,
             REQUEST_TIMEOUT,
