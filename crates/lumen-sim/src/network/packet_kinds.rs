@@ -57,7 +57,8 @@ impl PacketKinds {
     fn classify_datagram(&mut self, payload: &[u8]) -> Option<(String, usize)> {
         let (exchange_id, rest) = payload.split_first_chunk()?;
         let (kind, is_first_fragment) = match rest.get(4..)? {
-            [0, service, _, index, _, data @ ..] => {
+            // A notification has no timeout.
+            [0, service, 0, index, _, data @ ..] | [0, service, 1, _, index, _, data @ ..] => {
                 let (_, _, variant) = postcard::from_bytes::<(usize, usize, u8)>(data).ok()?;
                 let name = TRAFFIC_CLASS_NAMES.get(usize::from(*service))?;
                 (format!("{name}#{variant}"), *index == 0)
