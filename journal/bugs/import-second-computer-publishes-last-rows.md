@@ -7,7 +7,8 @@
 **Cause.** Rows at the end counted as appended unless the file was older than its records. Nothing in the network tells the two apart.
 
 **Fix.** The first import of a dataset asks about all new rows if some rows were published by an import that the peer's history lacks. `--skip-lines` or `--last-line` is an answer, as before.
+At first, a key with unknown withdrawals then got two questions about the same rows, which the reproductions of earlier bugs showed. One question now names both causes.
 
-**Test.** `second_computer_asks_once_about_the_last_rows_of_an_edited_file`. Four tests that appended a row on a second computer now pass `--forget withheld-rows`.
+**Test.** `second_computer_asks_once_about_the_last_rows_of_an_edited_file`. Three tests that appended a row on a second computer now pass `--forget withheld-rows`.
 
 **Cost.** One question for each extended file on a new computer. An upgraded peer has the history and the log of its imports, so it asks no more than before.

@@ -53,9 +53,12 @@ impl Comparison<'_> {
         } else if review.unknown_count > 0 && !is_answered && !settings.is_forgotten(WITHDRAWN_ROWS)
         {
             let records = format_count(review.unknown_count, "record");
-            let message = format!(
+            let mut message = format!(
                 "your key has withdrawn {records} that this peer does not remember, so this import may publish such a row again among {rows}"
             );
+            if plan.has_unknown_options {
+                message += ". Those can also include rows that an earlier import withheld";
+            }
             (message, WITHDRAWN_ROWS)
         } else if withdrawn_count > 0 && !self.is_absence_confirmed(true) {
             (
@@ -115,7 +118,9 @@ impl Comparison<'_> {
         let is_version =
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
         // Nothing tells an appended row from one that another computer has withheld at the end of the file.
-        let may_have_all_rows = is_unchanged || plan.has_unknown_options && !omits_lines;
+        // The question about unknown withdrawals covers all new rows too, and names that cause.
+        let may_have_all_rows = is_unchanged
+            || plan.has_unknown_options && !omits_lines && plan.review.unknown_count == 0;
         let is_passed = |index| is_version && (may_have_all_rows || index < last_index);
         indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
         indexes

@@ -125,8 +125,17 @@ fn answer_about_the_withdrawals_of_another_computer_covers_one_dataset() -> Resu
         [1, 0],
     );
     peer.assert_counts("b.csv", "plant,cover\nPoa,4\nCarex,9\n", [1, 0]);
-    let command = "a.csv --skip-equal-rows --forget withheld-rows";
-    peer.assert_question(command, TABLE, "does not remember");
+    peer.assert_question("a.csv --skip-equal-rows", TABLE, "does not remember");
+    peer.assert_question(
+        "a.csv --skip-equal-rows",
+        TABLE,
+        "an earlier import withheld",
+    );
+    peer.assert_counts(
+        "a.csv --skip-equal-rows --forget withdrawn-rows",
+        TABLE,
+        [1, 0],
+    );
     Ok(())
 }
 
