@@ -178,8 +178,10 @@ pub(crate) struct Reads {
     /// The latest epoch of the membership, and when it started.
     epoch_start: Mutex<Option<(u64, Instant)>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
-    disk_job_permits: Semaphore,
-    /// The same for their jobs on the compute threads.
+    disk_job_permits: Arc<Semaphore>,
+    /// When the latest of those jobs started.
+    disk_job_started_at: Mutex<Instant>,
+    /// The same limit for their jobs on the compute threads.
     index_job_permits: Semaphore,
     /// The responses being prepared or sent for other peers.
     response_budget: ByteBudget<{ 32 << 20 }, { 96 << 20 }>,
@@ -201,7 +203,8 @@ impl Reads {
             retraction_log_id: OnceLock::new(),
             offline_epoch: Mutex::default(),
             epoch_start: Mutex::default(),
-            disk_job_permits: Semaphore::new(job_count),
+            disk_job_permits: Arc::new(Semaphore::new(job_count)),
+            disk_job_started_at: Mutex::new(Instant::now()),
             index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),
         }

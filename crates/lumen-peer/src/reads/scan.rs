@@ -1,6 +1,8 @@
 //! Scans a range of the own store with bounded work.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,12 +12,15 @@ use lumen_query::{Filter, MissingCounts};
 use lumen_store::{Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
 
 use super::Reads;
 use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
-use super::message::{ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch};
+use super::message::{
+    REQUEST_TIMEOUT, ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch,
+};
 use super::missing_values::{MAX_INCOMPLETE_RECORD_BYTES, MissingValues};
 use crate::ring_walk::get_inclusive_range;
 
@@ -117,6 +122,22 @@ async fn run_index_job<T: Send + 'static>(
     reads.services.executor().run_compute_job(job).await
 }
 
+/// Fails once every permit has been held for [`REQUEST_TIMEOUT`], so that no further reader waits for a
+/// stalled disk. A job must keep its permit until it ends, also after its scan was canceled.
+async fn acquire_disk_job_permit(reads: &Reads) -> io::Result<OwnedSemaphorePermit> {
+    let mut acquiring = pin!(reads.disk_job_permits.clone().acquire_owned());
+    loop {
+        let started_at = *reads.disk_job_started_at.lock();
+        if let Ok(permit) = timeout_at(started_at + REQUEST_TIMEOUT, &mut acquiring).await {
+            *reads.disk_job_started_at.lock() = Instant::now();
+            return permit.map_err(io::Error::other);
+        }
+        if started_at == *reads.disk_job_started_at.lock() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+    }
+}
+
 /// Each disk job reads at most one batch, so that other jobs run between them.
 async fn run_scan(
     reads: &Reads,
@@ -133,11 +154,12 @@ async fn run_scan(
         let entries;
         (entries, scan) = run_index_job(reads, move || (scan.take_entries(first_id), scan)).await;
         if !entries.is_empty() {
-            let _permit = reads.disk_job_permits.acquire().await;
-            scan = (reads
-                .services
-                .run_store_job(move |store| scan.read_entries(store, &entries)))
-            .await?;
+            let permit = acquire_disk_job_permit(reads).await?;
+            let read_entries = move |store: &Store| {
+                let _permit = permit;
+                scan.read_entries(store, &entries)
+            };
+            scan = reads.services.run_store_job(read_entries).await?;
         }
         if scan.is_full() || started_at.elapsed() > MAX_READ_DURATION {
             break;

@@ -219,9 +219,7 @@ fn measure_listings(impair_holder: fn(&SimulatedPeer)) -> [Duration; 2] {
         let measure_all = async || join_all(peers.iter().map(measure_listing)).await;
         let earlier = measure_all().await;
         impair_holder(&holder);
-        let durations = [earlier, measure_all().await].map(|it| it.into_iter().max().unwrap());
-        println!("durations = {durations:?}");
-        durations
+        [earlier, measure_all().await].map(|it| it.into_iter().max().unwrap())
     })
 }
 
@@ -235,4 +233,31 @@ fn silent_holder_delays_concurrent_listings_by_a_few_round_trips() {
 fn holder_with_stalled_reads_delays_concurrent_listings_by_two_hedge_delays() {
     let [earlier, later] = measure_listings(|peer| stall_disks(std::slice::from_ref(peer)));
     assert!(later < earlier + Duration::from_secs(4), "{later:?}");
+}
+
+/// Starts 20 peers with records, and returns how long a listing of the last takes after `add_fault`.
+pub fn measure_failing_listing(add_fault: fn(&Simulation, &[SimulatedPeer])) -> Duration {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(20).await;
+        sleep(Duration::from_secs(120)).await;
+        peers[0]
+            .save_records(&simulation.create_records(500, 100))
+            .await;
+        sleep(Duration::from_secs(10)).await;
+        add_fault(&simulation, &peers);
+        let started_at = Instant::now();
+        let (_, uncovered_ranges) = list_all_pages(&peers[19], ListQuery::new(1000)).await;
+        assert_ne!(uncovered_ranges, []);
+        started_at.elapsed()
+    })
+}
+
+#[test]
+fn steps_that_need_a_stalled_disk_do_not_each_wait_for_it() {
+    let duration = measure_failing_listing(|simulation, peers| {
+        append_records(&peers[..12], &simulation.create_records(200, 100));
+        stall_disks(&peers[..12]);
+    });
+    assert!(duration < Duration::from_secs(120), "{duration:?}");
 }
