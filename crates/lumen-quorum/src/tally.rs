@@ -55,8 +55,8 @@ pub struct Tally {
     decided: HistoryMap,
     known: BTreeMap<HistoryDigest, VoterHistory>,
     ballots: Vec<ReceivedBallot>,
-    /// The ranges of the votes of `ballots`, most of which have the same ones.
-    vote_ranges: BTreeSet<AddressRange>,
+    /// The addresses at which a vote of `ballots` starts or ends.
+    vote_boundaries: BTreeSet<Address>,
     is_founder_accepted: bool,
 }
 
@@ -76,7 +76,7 @@ impl Tally {
             histories: HistoryMap::default(),
             decided: HistoryMap::default(),
             ballots: Vec::new(),
-            vote_ranges: BTreeSet::new(),
+            vote_boundaries: BTreeSet::new(),
             is_founder_accepted: false,
         }
     }
@@ -173,7 +173,8 @@ impl Tally {
         }
         let merged = self.histories.iter();
         (self.known).extend(merged.map(|(_, history)| (history.digest(), history.clone())));
-        (self.vote_ranges).extend(votes.iter_range(AddressRange::FULL).map(|it| it.0));
+        let vote_ranges = votes.iter_range(AddressRange::FULL).map(|(range, _)| range);
+        (self.vote_boundaries).extend(vote_ranges.flat_map(|it| [it.start(), it.end()]));
         self.ballots.push(ReceivedBallot {
             peer_id,
             store_id: ballot.store_id,
@@ -344,7 +345,9 @@ impl Tally {
     /// Divides the undecided addresses so that each history and each ballot is uniform in a part.
     pub fn list_undecided_parts(&self) -> Vec<AddressRange> {
         let split_range = |range: AddressRange| {
-            let votes = self.vote_ranges.iter().copied();
+            let last_address = range.end().wrapping_sub(1);
+            let votes = (self.vote_boundaries.range(range.start()..=last_address))
+                .map(|&start| AddressRange::new(start, u64::from(last_address - start) + 1));
             let histories = self.iter_expected_parts(range);
             let histories = histories.chain(self.initial.iter_parts(range));
             split_at_boundaries(range, votes.chain(histories.map(|it| it.0)))

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use lumen_core::ranges::{RangeSet, subtract_ranges};
+use lumen_core::ranges::{RangeSet, limit_fragmentation, subtract_ranges};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
 use lumen_quorum::{
     Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, MAX_VOTER_COUNT, Probe,
@@ -21,7 +21,6 @@ use super::Reconfiguration;
 use super::planning::{VoterChange, find_current_configuration};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, PeerRecord};
-use crate::placement::{align_outward, compute_chunk_length};
 use crate::replication::{run_collect_round, run_spread_round};
 
 /// A probe is repeated if a peer has seen its epoch.
@@ -31,9 +30,9 @@ const RETRY_EPOCH_COUNT: Epoch = 16;
 /// How long a probe waits for the remaining peers once it has its quorums.
 const PROBE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
-/// A refused record leaves its address without a quorum. Beyond this many, their whole chunks are not
-/// installed, because full voters would otherwise split a history into a fragment per record.
-const MAX_REFUSAL_COUNT: usize = 1;
+/// An install splits the ranges with unfinished proposals into at most this many. A refused or future record
+/// leaves its address without a quorum, so a history would otherwise get a fragment per record.
+const MAX_UNFINISHED_RANGE_COUNT: usize = 16;
 
 /// The work of a phase.
 #[derive(Clone, Copy)]
@@ -219,17 +218,18 @@ impl Reconfiguration {
         let former_voters = attempt.tally.list_voters();
         self.run_phase(&mut attempt.tally, ProposalPhase::Spread)
             .await;
+        let unfinished_ranges = voting.read_state(|state| {
+            let parts = state.ledger().histories().iter();
+            let parts = parts.filter(|(_, history)| history.find_greatest_proposal().is_some());
+            RangeSet::from_iter(parts.map(|(range, _)| range)).list_ranges()
+        });
         let decided_ranges = attempt.tally.list_decided_ranges();
-        let gaps = subtract_ranges(vec![AddressRange::FULL], decided_ranges);
-        let refusals = Vec::from_iter(gaps.iter().filter(|gap| gap.length() == 1));
-        if refusals.len() > MAX_REFUSAL_COUNT {
-            let chunk_length = compute_chunk_length(self.slice.get_slice().range().length());
-            attempt.exclude_ranges(
-                refusals
-                    .into_iter()
-                    .map(|it| align_outward(*it, chunk_length)),
-            );
-        }
+        let ranges = limit_fragmentation(
+            &unfinished_ranges,
+            decided_ranges,
+            MAX_UNFINISHED_RANGE_COUNT,
+        );
+        attempt.exclude_ranges(subtract_ranges(vec![AddressRange::FULL], ranges));
         let installed = voting.update_state(|state| attempt.install_proposals(state));
         let (histories, view) = (installed.clone(), voting.get_view());
         self.services.executor().spawn_detached(async move {

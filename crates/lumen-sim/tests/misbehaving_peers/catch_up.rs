@@ -31,8 +31,10 @@ enum Behavior {
     Sign {
         payload_bytes: usize,
     },
-    /// Declares 30 records. Then offers and sends large, newly signed ones without end.
-    OfferAndSign,
+    /// Offers and sends large, newly signed records without end.
+    OfferAndSign {
+        declared_count: usize,
+    },
 }
 
 fn create_id_in_range(simulation: &Simulation, range: AddressRange) -> IdPrefix {
@@ -77,10 +79,9 @@ async fn serve_round(
 ) -> Result<(), NetError> {
     let create_ids =
         |id_count| (0..id_count).map(|_| create_id_in_range(simulation, request.range));
-    let declared_count = if behavior == Behavior::OfferAndSign {
-        30
-    } else {
-        1000
+    let declared_count = match behavior {
+        Behavior::OfferAndSign { declared_count } => declared_count,
+        _ => 1000,
     };
     let create_record =
         |payload_bytes| create_record_in_range(simulation, request.range, payload_bytes);
@@ -103,7 +104,7 @@ async fn serve_round(
             Behavior::Offer => &SyncFrame::Offer(create_ids(64).map(|id| (id, 0)).collect()),
             Behavior::Repeat => &repeated_batch,
             Behavior::Sign { payload_bytes } => &create_batch(&create_record(payload_bytes)),
-            Behavior::OfferAndSign => {
+            Behavior::OfferAndSign { .. } => {
                 let record = create_record(8000);
                 if request.uses_offers() {
                     let offer = SyncFrame::Offer(vec![(record.id().prefix(), 0)]);
@@ -233,5 +234,12 @@ fn honest_sources_replace_many_holders_that_send_unrequested_records_quickly() {
 
 #[test]
 fn honest_sources_replace_holders_that_offer_more_records_than_they_declared() {
-    check_unproductive_holders(Behavior::OfferAndSign);
+    check_unproductive_holders(Behavior::OfferAndSign { declared_count: 30 });
+}
+
+/// The declared records would last for the whole duration of a round.
+#[test]
+fn honest_sources_replace_three_holders_that_send_a_large_store_slowly() {
+    let declared_count = 15_000;
+    check_catch_up(Behavior::OfferAndSign { declared_count }, 3, 60);
 }

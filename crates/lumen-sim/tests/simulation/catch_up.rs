@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::ranges::get_incomplete_ranges;
-use lumen_core::{Address, AddressRange, ChunkState, PeerId, VerifiedRecord};
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, RecordId, Retraction, VerifiedRecord};
 use lumen_net::{Service, encode_batch};
+use lumen_quorum::Voter;
 use lumen_sim::mock_messages::create_direct_request;
 use lumen_sim::{
     Direction, HostKind, LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation,
@@ -839,19 +840,14 @@ fn transfer_waits_if_the_dial_to_every_source_is_late() {
     });
 }
 
-/// Signs records that exceed the timestamp limit for the next minute.
-fn create_future_records(simulation: &Simulation, record_count: u32) -> Vec<VerifiedRecord> {
-    let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_mins(6));
-    let key = simulation.create_key();
-    let sign = |index: u32| VerifiedRecord::sign(&key, timestamp, &index.to_le_bytes()).unwrap();
-    (0..record_count).map(sign).collect()
-}
-
 #[test]
 fn many_records_beyond_the_timestamp_limit_leave_few_chunks() {
     run_simulation(25, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        fixture.missing = create_future_records(&fixture.simulation, 300);
+        let (simulation, key) = (&fixture.simulation, fixture.simulation.create_key());
+        let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_mins(6));
+        let sign = |index: u32| VerifiedRecord::sign(&key, timestamp, &index.to_le_bytes());
+        fixture.missing = (0..300).map(|index| sign(index).unwrap()).collect();
         append_records(&fixture.sources, &fixture.missing);
         let peer = fixture.returning.start().await;
         for _ in 0..50 {
@@ -861,6 +857,46 @@ fn many_records_beyond_the_timestamp_limit_leave_few_chunks() {
         }
         assert_eq!(peer.get_status().state, ChunkState::Partial);
         fixture.wait_until_complete().await;
+    });
+}
+
+/// Pairs of adjacent addresses stand for the segments to which a voter rounds over 16,384 addresses.
+#[test]
+fn many_records_beyond_the_timestamp_limit_leave_few_voter_histories() {
+    run_simulation(25, async |simulation| {
+        let fixture = Fixture::create(simulation, 0).await;
+        let (simulation, voters) = (&fixture.simulation, fixture.list_voters());
+        let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_mins(6));
+        let sign_at_address = |address: Address| {
+            let mut target = RecordId([0; 32]);
+            target.0[..4].copy_from_slice(&address.to_be_bytes());
+            let retraction = Retraction {
+                target,
+                successor: None,
+            };
+            VerifiedRecord::sign_retraction(&simulation.create_key(), timestamp, retraction)
+        };
+        let addresses = (0..256).flat_map(|index| [index << 24, (index << 24) + 1]);
+        append_records(
+            &voters[..QUORUM_SIZE],
+            &Vec::from_iter(addresses.map(sign_at_address)),
+        );
+        voters[0].kill();
+        for _ in 0..60 {
+            sleep(Duration::from_secs(1)).await;
+            for peer in simulation.get_online_peers() {
+                let history_count = peer.peer().get_voter_histories().iter().count();
+                assert!(history_count <= 50, "history_count = {history_count}");
+            }
+        }
+        let is_replaced = |voter: &Voter| voter.peer_id != voters[0].peer_id();
+        let has_new_voters = || {
+            let histories = voters[1].peer().get_voter_histories();
+            let mut configurations = histories.iter().flat_map(|it| it.1.iter_configurations());
+            configurations.all(|it| it.voters().iter().all(is_replaced))
+        };
+        let timeout = Duration::from_mins(5);
+        (simulation.wait_until("the voter is replaced", timeout, has_new_voters)).await;
     });
 }
 

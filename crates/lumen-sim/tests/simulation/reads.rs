@@ -457,7 +457,6 @@ fn read_asks_only_a_quorum_of_voters() {
             });
             futures::future::join_all(reads).await;
             let mean_count = (count_packets() - initial_count) as f64 / records.len() as f64;
-            println!("mean_count = {mean_count}");
             assert!(mean_count < 10.5, "mean_count = {mean_count}");
         }
     });

@@ -1,4 +1,4 @@
-"""Catch-ups, handoffs and exports that hang or take too long."""
+"""Catch-ups, handoffs and exports that must end in bounded time."""
 
 import os
 import signal
@@ -9,7 +9,7 @@ import pytest
 from lumen_client import AuthorKey
 
 from cluster import CONVERGENCE_TIMEOUT_S, FIRST_PORT, Cluster, Peer
-from expected_failures import expect_failure, poll_until, require_setup, wait_for_setup
+from expected_failures import poll_until, require_setup, wait_for_setup
 from hosts import Namespace
 
 pytestmark = pytest.mark.timeout(300)
@@ -19,7 +19,6 @@ MAX_CHUNK_COUNT = 256
 SIGNATURE_BYTES = 64
 
 
-@expect_failure("each address with a future record becomes a chunk of its own")
 def test_peer_catches_up_on_records_that_are_briefly_in_the_future(
     cluster: Cluster, is_control: bool
 ) -> None:
