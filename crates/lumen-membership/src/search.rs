@@ -241,7 +241,6 @@ impl<'a> Search<'a> {
             let increase = if self.is_return { self.parallelism } else { 1 };
             let hedge_delay = (membership.response_times.lock())
                 .get_hedge_delay(self.is_return, is_direct_lookup)
-                + membership.network.load().get_backlog_margin()
                 + HEDGE_QUEUING_DELAYS * membership.network.get_queuing_delay();
             let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
             tokio::select! {

@@ -54,7 +54,7 @@ impl Network {
         let state = Arc::new(NetworkState {
             local_id,
             exchanges: Exchanges::new(socket, secret, local_id, load.clone()).into(),
-            rate_limits: RateLimits::new(&options, &transport, &load),
+            rate_limits: RateLimits::new(&options, &transport),
             transport,
             executor,
             secret,

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::{BackoffNotice, Load, NetworkOptions, Service, Traffic, TransferProgress, Transport};
+use crate::{BackoffNotice, NetworkOptions, Service, Traffic, TransferProgress, Transport};
 
 /// Unused allowance accumulates for this long.
 const BURST_SECONDS: f64 = 0.1;
@@ -55,17 +55,15 @@ pub(crate) struct RateLimits {
 #[derive(Clone)]
 pub(crate) struct DirectionLimiter {
     limiter: Option<Arc<RateLimiter>>,
-    load: Arc<Load>,
 }
 
 impl RateLimits {
-    pub fn new(options: &NetworkOptions, transport: &Arc<dyn Transport>, load: &Arc<Load>) -> Self {
+    pub fn new(options: &NetworkOptions, transport: &Arc<dyn Transport>) -> Self {
         let create_limiter = |limit: Option<u64>, select_counter: fn(Traffic) -> u64| {
             let transport = transport.clone();
             let read_counter = Box::new(move || select_counter(transport.get_traffic()));
             DirectionLimiter {
                 limiter: limit.map(|limit| Arc::new(RateLimiter::new(limit, read_counter))),
-                load: load.clone(),
             }
         };
         Self {
@@ -309,6 +307,5 @@ impl Throttle {
                 None => wait.await,
             }
         }
-        direction.load.add_traffic(*service, byte_count);
     }
 }

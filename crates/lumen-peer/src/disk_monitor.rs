@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::Problem;
+use lumen_net::Load;
 use lumen_store::{Store, StoreError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::services::Services;
 
 /// The disk is stalled once writes are in progress and none has ended for this long.
 const STALL_DURATION: Duration = Duration::from_secs(5);
+/// A peer that lacks processor time cannot tell whether the disk is at fault, so it waits this long.
+const MAX_STALL_DURATION: Duration = Duration::from_mins(2);
 /// The most durable writes that occupy a disk thread at once; further ones wait without a thread.
 /// An executor needs more disk threads than this, so that reads end while writes are stalled.
 pub const MAX_DISK_WRITE_COUNT: usize = 64;
@@ -25,25 +28,11 @@ struct WritesInProgress {
     progress_time: Option<Instant>,
 }
 
-impl WritesInProgress {
-    fn get_stall_duration(&self) -> Option<Duration> {
-        Some(self.progress_time?.elapsed()).filter(|duration| *duration >= STALL_DURATION)
-    }
-}
-
 /// The durable writes to the store that are in progress.
 pub(crate) struct DiskMonitor {
     writes: watch::Sender<WritesInProgress>,
     write_permits: Arc<Semaphore>,
-}
-
-impl Default for DiskMonitor {
-    fn default() -> Self {
-        Self {
-            writes: watch::Sender::default(),
-            write_permits: Arc::new(Semaphore::new(MAX_DISK_WRITE_COUNT)),
-        }
-    }
+    load: Arc<Load>,
 }
 
 /// Moves into the disk job, which runs to its end even if its caller is canceled.
@@ -59,6 +48,20 @@ impl Drop for WriteGuard {
 }
 
 impl DiskMonitor {
+    pub fn new(load: Arc<Load>) -> Self {
+        Self {
+            writes: watch::Sender::default(),
+            write_permits: Arc::new(Semaphore::new(MAX_DISK_WRITE_COUNT)),
+            load,
+        }
+    }
+
+    /// When the disk counts as stalled if no write ends after `progress_time`.
+    fn get_stall_time(&self, progress_time: Instant) -> Instant {
+        let shortage_time = self.load.get_cpu_shortage_time().unwrap_or(progress_time);
+        (progress_time.max(shortage_time) + STALL_DURATION).min(progress_time + MAX_STALL_DURATION)
+    }
+
     /// Counts a write as in progress until the result is dropped.
     async fn start_write(&self) -> (WriteGuard, OwnedSemaphorePermit) {
         let permit = self.write_permits.clone().acquire_owned().await;
@@ -97,14 +100,10 @@ impl DiskMonitor {
             let mut changes = self.writes.subscribe();
             loop {
                 let progress_time = changes.borrow_and_update().progress_time;
-                match progress_time {
+                match progress_time.map(|time| self.get_stall_time(time)) {
                     None => drop(changes.changed().await),
-                    Some(time) => {
-                        match timeout_at(time + STALL_DURATION, changes.changed()).await {
-                            Ok(_) => {}
-                            Err(_) => return,
-                        }
-                    }
+                    Some(stall_time) if stall_time <= Instant::now() => return,
+                    Some(stall_time) => self.load.sleep_until(stall_time).await,
                 }
             }
         };
@@ -124,7 +123,10 @@ impl DiskMonitor {
     }
 
     pub fn find_problem(&self) -> Option<Problem> {
-        let seconds = self.writes.borrow().get_stall_duration()?.as_secs();
+        let progress_time = self.writes.borrow().progress_time;
+        let progress_time =
+            progress_time.filter(|time| self.get_stall_time(*time) <= Instant::now())?;
+        let seconds = progress_time.elapsed().as_secs();
         let message = format!(
             "The disk of the data directory has completed no write for {seconds} s, so this peer \
             stores no records. Check the disk, its cable and its mount."
@@ -137,10 +139,30 @@ impl DiskMonitor {
 async fn writes_beyond_the_limit_wait_without_a_disk_job() {
     use futures::FutureExt;
 
-    let monitor = DiskMonitor::default();
+    let monitor = DiskMonitor::new(Arc::default());
     let try_start_write = || tokio::task::unconstrained(monitor.start_write()).now_or_never();
     let mut guards = Vec::from_iter((0..1000).map_while(|_| try_start_write()));
     assert_eq!(guards.len(), MAX_DISK_WRITE_COUNT);
     guards.pop();
     assert!(try_start_write().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_waits_for_the_processor_is_no_stall() {
+    let (monitor, started_at) = (DiskMonitor::new(Arc::default()), Instant::now());
+    let _guards = monitor.start_write().await;
+    let request = async {
+        for _ in 0..20 {
+            sleep(Duration::from_secs(2)).await;
+            monitor.load.add_receive_delay(Duration::from_millis(500));
+            assert!(monitor.find_problem().is_none());
+        }
+        std::future::pending::<Result<(), StoreError>>().await
+    };
+    assert!(monitor.limit_stall(STALL_DURATION, request).await.is_err());
+    assert_eq!(
+        started_at.elapsed(),
+        Duration::from_secs(40) + STALL_DURATION
+    );
+    assert!(monitor.find_problem().is_some());
 }

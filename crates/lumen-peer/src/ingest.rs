@@ -136,11 +136,11 @@ pub(crate) struct Ingest {
 impl Ingest {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
         Self {
+            disk: DiskMonitor::new(services.network.load().clone()),
             services,
             slice,
             arrivals: Arrivals::default(),
             author_replica_signal: Notify::new(),
-            disk: DiskMonitor::default(),
             received_record_count: Arc::default(),
         }
     }

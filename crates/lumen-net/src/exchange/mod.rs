@@ -51,8 +51,7 @@ const REQUEST_BATCH_SIZE: usize = 8;
 
 /// A packet for a running request or short stream.
 enum ReceivedPacket {
-    /// With the backlog of the responder.
-    Reply(ExchangeReply, Duration),
+    Reply(ExchangeReply),
     Stream(StreamPacket),
 }
 
@@ -222,6 +221,7 @@ impl Exchanges {
         };
         self.senders.lock().record_arrival(remote_id);
         self.silences.lock().record_arrival(&remote_id);
+        self.load.add_peer_backlog(remote_id, packet.backlog.into());
         let key = ExchangeKey {
             remote_id,
             exchange_id: packet.exchange_id,
@@ -241,7 +241,7 @@ impl Exchanges {
             }
             PacketBody::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
-                let reply = ReceivedPacket::Reply(reply, packet.backlog.into());
+                let reply = ReceivedPacket::Reply(reply);
                 self.deliver_arrival(key, reply, datagram.wire_bytes);
             }
             PacketBody::Backoff(notice) => {

@@ -190,10 +190,10 @@ impl<'a> OutgoingRequest<'a> {
         let mut retransmission_count = 0;
         let (mut reassembly, mut response_token) = (Reassembly::default(), None);
         loop {
-            let (reply, backlog, byte_count) = tokio::select! {
+            let (reply, byte_count) = tokio::select! {
                 biased;
                 arrival = registration.receive_packet() => match arrival {
-                    Some((ReceivedPacket::Reply(reply, backlog), byte_count)) => (reply, backlog, byte_count),
+                    Some((ReceivedPacket::Reply(reply), byte_count)) => (reply, byte_count),
                     Some((ReceivedPacket::Stream(_), _)) => continue,
                     None => return self.network.pool.lock().check_running().and(Err(NetError::Paused)),
                 },
@@ -211,13 +211,6 @@ impl<'a> OutgoingRequest<'a> {
             };
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
-            match reply {
-                ExchangeReply::Busy => self.network.load.add_busy_reply(peer_id, backlog),
-                ExchangeReply::Response { .. } if response_token.is_none() => {
-                    self.network.load.add_response(peer_id, backlog);
-                }
-                _ => {}
-            }
             match (progress, &reply) {
                 (None, _)
                 | (_, ExchangeReply::Closed | ExchangeReply::Pending | ExchangeReply::Busy) => {}
@@ -230,6 +223,7 @@ impl<'a> OutgoingRequest<'a> {
                 ExchangeReply::StreamRequired => return Ok(None),
             };
             if response_token.is_none() {
+                self.network.load.add_response();
                 retransmission_count = 0;
                 timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
@@ -276,10 +270,7 @@ impl NetworkState {
         let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
         backoff.max(2 * round_trip_time)
             + 2 * self.get_queuing_delay()
-            + self
-                .load
-                .get_receive_delay()
-                .max(self.load.get_backlog_margin())
+            + self.load.get_receive_delay()
     }
 
     /// Sends `frame` and returns the response frame. The caller applies `deadline`.

@@ -1,24 +1,30 @@
 //! The backlogs of this peer and of its contacts. No I/O.
 //!
 //! A backlog is the time for which a datagram waits until its receiver handles it. Each peer measures
-//! its own and reports it in every reply. Unlike a round trip, it includes no distance, jitter or loss.
+//! its own and reports it in every datagram. Unlike a round trip, it includes no distance, jitter or loss.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
 /// A peer or a ring with a longer backlog is overloaded.
-pub const MAX_NORMAL_BACKLOG: Duration = Duration::from_millis(250);
+pub const MAX_NORMAL_BACKLOG: Duration = Duration::from_millis(200);
 /// A longer wait, as during a suspend, counts as this.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
 /// The time constant with which the own backlog decays.
 const DECAY_SECONDS: f64 = 1.0;
+/// A shorter delay of a datagram or a timer can come from one long job.
+pub const MIN_SHORTAGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_REPORT_COUNT: usize = 16;
-/// Older reports count only if there are fewer than [`MIN_REPORT_COUNT`] newer ones.
-const MAX_REPORT_AGE: Duration = Duration::from_secs(3);
-const MIN_REPORT_COUNT: usize = 4;
+/// The reports that count toward the backlog of the ring, in descending order.
+const RANKS: Range<usize> = 1..4;
+/// A peer counts as busy for this long after its report.
+const BUSY_DURATION: Duration = Duration::from_secs(3);
+/// A reported backlog falls to zero in this time. An author of few writes hears little between them.
 const REPORT_LIFETIME: Duration = Duration::from_secs(8);
 
 struct BacklogReport {
@@ -62,24 +68,23 @@ impl Backlogs {
         self.reports.iter().any(|report| {
             report.peer_id == *peer_id
                 && report.backlog > MAX_NORMAL_BACKLOG
-                && now - report.received_at < MAX_REPORT_AGE
+                && now - report.received_at < BUSY_DURATION
         })
     }
 
-    /// The mean backlog of the recent contacts. It omits the longest, because a quorum does not wait
-    /// for one slow peer. A median would miss an overload of only the public peers.
+    /// The backlog of the busiest contacts. It omits the longest, because a quorum does not wait for one
+    /// slow peer. A mean would miss an overload of only the public peers, which most writes need.
     pub fn get_ring_backlog(&self, now: Instant) -> Duration {
-        let (mut sum, mut longest, mut report_count) = (Duration::ZERO, Duration::ZERO, 0);
-        for report in &self.reports {
-            let age = now - report.received_at;
-            if age >= REPORT_LIFETIME || age >= MAX_REPORT_AGE && report_count >= MIN_REPORT_COUNT {
-                break;
+        let mut backlogs = [Duration::ZERO; MAX_REPORT_COUNT];
+        for (backlog, report) in backlogs.iter_mut().zip(&self.reports) {
+            if !report.backlog.is_zero() {
+                let remaining_time = REPORT_LIFETIME.saturating_sub(now - report.received_at);
+                *backlog =
+                    (report.backlog).mul_f64(remaining_time.div_duration_f64(REPORT_LIFETIME));
             }
-            sum += report.backlog;
-            longest = longest.max(report.backlog);
-            report_count += 1;
         }
-        (sum - longest) / (report_count.max(2) - 1) as u32
+        backlogs.sort_unstable_by_key(|backlog| Reverse(*backlog));
+        backlogs[RANKS].iter().sum::<Duration>() / RANKS.len() as u32
     }
 }
 
@@ -101,15 +106,15 @@ mod tests {
         let backlogs = create_backlogs(now, &[900, 0, 0]);
         assert!(backlogs.is_peer_busy(now, &PeerId([0; 32])));
         assert!(!backlogs.is_peer_busy(now, &PeerId([1; 32])));
-        assert!(!backlogs.is_peer_busy(now + MAX_REPORT_AGE, &PeerId([0; 32])));
+        assert!(!backlogs.is_peer_busy(now + BUSY_DURATION, &PeerId([0; 32])));
         assert_eq!(backlogs.get_ring_backlog(now), Duration::ZERO);
     }
 
     #[test]
     fn backlog_of_a_minority_counts_until_its_reports_expire() {
         let now = Instant::now();
-        let backlogs = create_backlogs(now, &[900, 0, 0, 900, 0, 0, 900]);
-        assert_eq!(backlogs.get_ring_backlog(now), Duration::from_millis(300));
+        let backlogs = create_backlogs(now, &[900, 0, 0, 0, 900, 0, 0, 0, 900, 0, 0, 0]);
+        assert_eq!(backlogs.get_ring_backlog(now), Duration::from_millis(600));
         let expired_at = now + REPORT_LIFETIME;
         assert_eq!(backlogs.get_ring_backlog(expired_at), Duration::ZERO);
     }

@@ -5,7 +5,7 @@ mod controller;
 mod queuing_delay;
 mod retry_budget;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -13,45 +13,19 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use self::backlog::{Backlogs, MAX_NORMAL_BACKLOG};
+use self::backlog::{Backlogs, MAX_NORMAL_BACKLOG, MIN_SHORTAGE_DELAY};
 use self::controller::LoadController;
 pub use self::controller::Priority;
 pub use self::retry_budget::{Backoff, RetryBudget, RetryClass};
-use crate::Service;
 
 /// A waiting task notices the end of a delay within this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Requests that arrive within about one round trip are one burst.
-const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
-/// The backlog margin is this multiple of the time for which writes have waited without interruption.
-const BACKLOG_MARGIN_FACTOR: u32 = 3;
-const MAX_BACKLOG_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct WaitQueue {
     /// Held by the oldest waiting task.
     head: tokio::sync::Mutex<()>,
     work_finished: Notify,
-    /// When the queue was last empty. Each waiting task holds a reference.
-    started_at: Mutex<Weak<Instant>>,
-}
-
-impl WaitQueue {
-    fn add_waiter(&self) -> Arc<Instant> {
-        let mut started_at = self.started_at.lock();
-        let waiter = (started_at.upgrade()).unwrap_or_else(|| Arc::new(Instant::now()));
-        *started_at = Arc::downgrade(&waiter);
-        waiter
-    }
-
-    fn count_waiters(&self) -> usize {
-        self.started_at.lock().strong_count()
-    }
-
-    /// For how long tasks have been waiting without interruption.
-    fn get_age(&self) -> Duration {
-        (self.started_at.lock().upgrade()).map_or(Duration::ZERO, |time| time.elapsed())
-    }
 }
 
 /// Measures the load of a peer's CPU, disk and link, and paces its work by [`Priority`].
@@ -59,6 +33,7 @@ pub struct Load {
     controller: Mutex<LoadController>,
     queues: [WaitQueue; Priority::ALL.len()],
     backlogs: Mutex<Backlogs>,
+    cpu_shortage_time: Mutex<Option<Instant>>,
     retry_budget: Arc<RetryBudget>,
     /// For each [`RetryClass`], held by the task that has waited longest for the budget.
     retry_queues: [tokio::sync::Mutex<()>; 2],
@@ -76,6 +51,7 @@ impl Load {
             controller: Mutex::new(LoadController::new(Instant::now())),
             queues: Default::default(),
             backlogs: Mutex::default(),
+            cpu_shortage_time: Mutex::default(),
             retry_budget,
             retry_queues: Default::default(),
         }
@@ -104,14 +80,13 @@ impl Load {
         self.backlogs.lock().is_peer_busy(Instant::now(), peer_id)
     }
 
-    /// Reports that `peer_id` has answered a request, and has a `backlog`.
-    pub fn add_response(&self, peer_id: PeerId, backlog: Duration) {
+    /// Reports that a request has got its response.
+    pub fn add_response(&self) {
         self.retry_budget.add_response(Instant::now());
-        self.add_busy_reply(peer_id, backlog);
     }
 
-    /// Reports that `peer_id` has dropped a request because of its `backlog`.
-    pub fn add_busy_reply(&self, peer_id: PeerId, backlog: Duration) {
+    /// Reports the `backlog` that a datagram of `peer_id` has stated.
+    pub fn add_peer_backlog(&self, peer_id: PeerId, backlog: Duration) {
         let (backlogs, now) = (&mut *self.backlogs.lock(), Instant::now());
         backlogs.add_report(now, peer_id, backlog);
         if backlog > MAX_NORMAL_BACKLOG && backlogs.get_ring_backlog(now) > MAX_NORMAL_BACKLOG {
@@ -123,6 +98,7 @@ impl Load {
     pub fn add_receive_delay(&self, delay: Duration) {
         let now = Instant::now();
         self.backlogs.lock().add_own_sample(now, delay);
+        self.detect_cpu_shortage(delay);
         if delay > MAX_NORMAL_BACKLOG {
             self.retry_budget.record_overload(now);
         }
@@ -141,7 +117,6 @@ impl Load {
 
     async fn acquire_tokens(self: &Arc<Self>, priority: Priority, cost: usize) -> LoadPermit {
         let queue = &self.queues[priority as usize];
-        let _waiter = queue.add_waiter();
         let _head = queue.head.lock().await;
         loop {
             let Err(delay) = self.lock_controller().try_start_work(priority, cost) else {
@@ -159,49 +134,24 @@ impl Load {
         }
     }
 
-    /// Admits a client's request of `record_count` records, or returns the time after which to retry.
-    /// After `max_wait`, it is refused if the peer sheds load, and otherwise admitted without a permit:
-    /// the requests before it then wait for holders that are offline.
+    /// Waits up to `max_wait` for the tokens of a client's request of `record_count` records. Then admits
+    /// it, with a permit if it has got them, or returns the time after which to retry.
     pub async fn admit_request(
         self: &Arc<Self>,
         record_count: usize,
         max_wait: Duration,
-        count_backlog: impl Fn() -> usize,
+        count_unsaved_records: impl Fn() -> usize,
     ) -> Result<Option<LoadPermit>, Duration> {
-        self.lock_controller().add_submitted_records(record_count);
-        let waiting_count = self.count_waiting_requests();
-        let backlog_count = count_backlog();
-        (self.lock_controller()).admit_request(waiting_count, backlog_count, record_count)?;
         let acquisition = self.acquire_tokens(Priority::Request, record_count);
         let permit = timeout(max_wait, acquisition).await.ok();
-        if permit.is_none() && self.is_shedding() {
-            return Err(max_wait);
-        }
-        let backlog_count = count_backlog();
-        (self.lock_controller()).admit_request(0, backlog_count, record_count)?;
-        Ok(permit)
+        let unsaved_count = count_unsaved_records();
+        let admission = (self.lock_controller()).admit_request(permit.is_some(), unsaved_count);
+        admission.map(|()| permit)
     }
 
-    /// The requests ahead of a new one. A burst shows no overload until it has waited.
-    fn count_waiting_requests(&self) -> usize {
-        let queue = &self.queues[Priority::Request as usize];
-        match self.is_shedding() || queue.get_age() >= MAX_BURST_DURATION {
-            true => queue.count_waiters(),
-            false => 0,
-        }
-    }
-
-    /// Added to the delays of hedges and retransmissions while own writes wait for tokens. Those
-    /// trade throughput for latency, and in an overload they start before any response shows it.
-    pub fn get_backlog_margin(&self) -> Duration {
-        let get_age = |priority: Priority| self.queues[priority as usize].get_age();
-        let age = get_age(Priority::Request).max(get_age(Priority::Write));
-        (BACKLOG_MARGIN_FACTOR * age).min(MAX_BACKLOG_MARGIN)
-    }
-
-    /// Whether this author has recently had more demand than capacity while writes caused a delay.
-    pub fn is_shedding(&self) -> bool {
-        self.lock_controller().is_shedding()
+    /// Whether the contacts report more work than they can do.
+    pub fn is_overloaded(&self) -> bool {
+        self.backlogs.lock().get_ring_backlog(Instant::now()) > MAX_NORMAL_BACKLOG
     }
 
     /// Reports how long this peer, as a holder, took to verify and store `byte_count` bytes.
@@ -227,11 +177,20 @@ impl Load {
     /// call this every few seconds.
     pub async fn sleep_until(&self, deadline: Instant) {
         tokio::time::sleep_until(deadline).await;
-        self.lock_controller().add_timer_delay(deadline.elapsed());
+        let delay = deadline.elapsed();
+        self.lock_controller().add_timer_delay(delay);
+        self.detect_cpu_shortage(delay);
     }
 
-    pub(crate) fn add_traffic(&self, service: Service, byte_count: usize) {
-        self.lock_controller().add_traffic(service, byte_count);
+    fn detect_cpu_shortage(&self, delay: Duration) {
+        if delay >= MIN_SHORTAGE_DELAY {
+            *self.cpu_shortage_time.lock() = Some(Instant::now());
+        }
+    }
+
+    /// When a datagram or a timer last had to wait for the processor.
+    pub fn get_cpu_shortage_time(&self) -> Option<Instant> {
+        *self.cpu_shortage_time.lock()
     }
 
     pub(crate) fn get_queuing_delay(&self) -> Duration {
@@ -245,7 +204,8 @@ impl Load {
 
     fn lock_controller(&self) -> MutexGuard<'_, LoadController> {
         let mut controller = self.controller.lock();
-        controller.advance_time(Instant::now());
+        let now = Instant::now();
+        controller.advance_time(now, self.backlogs.lock().get_ring_backlog(now));
         controller
     }
 }

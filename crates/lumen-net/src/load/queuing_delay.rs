@@ -21,28 +21,6 @@ const INITIAL_BASELINE: Duration = Duration::from_millis(500);
 /// overload, which has many samples.
 const BASELINE_GROWTH_PER_SECOND: Duration = Duration::from_micros(500);
 pub const ESTIMATE_LIFETIME: Duration = Duration::from_secs(15);
-/// The length of a queue varies, because its senders react to it. A tercile that varies by less than
-/// [`MIN_QUEUING_DELAY`] for this long is probably that of a longer path.
-const CONSTANT_DELAY_PERIOD: Duration = Duration::from_secs(60);
-/// A longer response time always includes a queue.
-const MAX_PATH_ROUND_TRIP: Duration = Duration::from_secs(2);
-
-/// The extremes of the tercile since `started_at`.
-struct DelayPeriod {
-    started_at: Instant,
-    min_tercile: Duration,
-    max_tercile: Duration,
-}
-
-impl DelayPeriod {
-    fn new(started_at: Instant, tercile: Duration) -> Self {
-        Self {
-            started_at,
-            min_tercile: tercile,
-            max_tercile: tercile,
-        }
-    }
-}
 
 struct DelaySample {
     added_at: Instant,
@@ -56,9 +34,6 @@ pub(super) struct QueuingDelayEstimator {
     /// The lowest tercile so far.
     baseline: Duration,
     excess: Duration,
-    /// The part of `excess` that has been constant for a [`CONSTANT_DELAY_PERIOD`].
-    constant_excess: Duration,
-    period: DelayPeriod,
     updated_at: Instant,
 }
 
@@ -68,8 +43,6 @@ impl QueuingDelayEstimator {
             samples: VecDeque::new(),
             baseline: INITIAL_BASELINE,
             excess: Duration::ZERO,
-            constant_excess: Duration::ZERO,
-            period: DelayPeriod::new(now, Duration::ZERO),
             updated_at: now,
         }
     }
@@ -93,38 +66,6 @@ impl QueuingDelayEstimator {
             (self.samples).partition_point(|sample| now - sample.added_at < MAX_SAMPLE_AGE);
         let tercile = self.compute_tercile(recent_count.max(MIN_SAMPLE_COUNT));
         self.excess = tercile.saturating_sub(self.baseline);
-        self.update_constant_excess(now, tercile);
-    }
-
-    fn update_constant_excess(&mut self, now: Instant, tercile: Duration) {
-        let period = &mut self.period;
-        period.min_tercile = period.min_tercile.min(tercile);
-        period.max_tercile = period.max_tercile.max(tercile);
-        if period.max_tercile - period.min_tercile >= MIN_QUEUING_DELAY
-            || tercile > MAX_PATH_ROUND_TRIP
-        {
-            *period = DelayPeriod::new(now, tercile);
-        }
-        self.constant_excess = match now - period.started_at >= CONSTANT_DELAY_PERIOD {
-            true => period.min_tercile.saturating_sub(self.baseline),
-            false => self.constant_excess.min(self.excess),
-        };
-    }
-
-    /// The variable excess of the recent upper tercile, which also shows a queue at only some peers.
-    pub fn get_partial_delay(&self, now: Instant) -> Duration {
-        let recent = (self.samples.iter()).filter(|it| now - it.added_at < MAX_SAMPLE_AGE);
-        let mut times = Vec::from_iter(recent.map(|sample| sample.response_time));
-        if times.len() < MIN_SAMPLE_COUNT {
-            return Duration::ZERO;
-        }
-        let index = times.len() * 2 / 3;
-        (times.select_nth_unstable(index).1).saturating_sub(self.baseline + self.constant_excess)
-    }
-
-    /// The part of the queuing delay that is probably no queue.
-    pub fn get_constant_delay(&self) -> Duration {
-        self.constant_excess
     }
 
     /// Zero once the latest sample is `lifetime` old, and older than the wait for a retransmission.

@@ -16,7 +16,6 @@ async fn create_delayed_load(round_trip_time: Duration, seconds: usize) -> Arc<L
 async fn add_round_trips(load: &Load, time: Duration, seconds: usize) {
     for _ in 0..seconds {
         (0..3).for_each(|number| load.add_round_trip(PeerId([number; 32]), time));
-        load.add_traffic(Service::Write, 100);
         sleep(Duration::from_secs(1)).await;
     }
 }
@@ -35,37 +34,34 @@ async fn jitter_refuses_no_write_of_a_small_burst() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn batch_is_admitted_after_a_move_to_a_link_with_a_long_round_trip() {
-    let load = create_delayed_load(Duration::ZERO, 0).await;
-    load.reset_round_trips();
-    add_round_trips(&load, Duration::from_millis(1100), 300).await;
-    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_ok());
+async fn batch_is_admitted_at_once_after_a_rise_of_the_round_trip() {
+    let load = create_delayed_load(Duration::from_millis(1100), 5).await;
+    assert!(load.get_queuing_delay() >= Duration::from_millis(900));
+    assert!(load.admit_request(1000, Duration::ZERO, || 0).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]
-async fn batch_is_admitted_a_minute_after_a_lasting_rise_of_the_round_trip() {
-    let load = create_delayed_load(Duration::from_millis(1100), 50).await;
-    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
-    add_round_trips(&load, Duration::from_millis(1200), 15).await;
-    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_ok());
-    assert!(load.get_queuing_delay() > Duration::from_secs(1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn overload_is_detected_during_and_after_a_constant_delay() {
-    let load = create_delayed_load(Duration::from_millis(1100), 65).await;
-    add_round_trips(&load, Duration::from_millis(2100), 120).await;
-    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
-    add_round_trips(&load, Duration::from_millis(100), 30).await;
-    add_round_trips(&load, Duration::from_millis(1100), 5).await;
-    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
-}
-
-#[tokio::test(start_paused = true)]
-async fn varying_delay_stays_an_overload() {
-    let load = create_delayed_load(Duration::ZERO, 0).await;
-    for time_ms in [1100, 1500].repeat(5) {
-        add_round_trips(&load, Duration::from_millis(time_ms), 20).await;
-        assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
+async fn batch_waits_for_the_end_of_a_backlog_and_is_refused_if_that_lasts() {
+    let load = Arc::<Load>::default();
+    let report_backlog = async |load: &Arc<Load>, seconds| {
+        for _ in 0..seconds {
+            let backlog = Duration::from_millis(200);
+            (0..4).for_each(|number| load.add_peer_backlog(PeerId([number; 32]), backlog));
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    for (seconds, is_admission_expected) in [(1, true), (10, false)] {
+        let (started_at, admission) = (Instant::now(), load.admit_request(100, MAX_WAIT, || 0));
+        let ((), admission) = tokio::join!(biased; report_backlog(&load, seconds), admission);
+        assert_eq!(admission.is_ok(), is_admission_expected);
+        assert!(started_at.elapsed() >= Duration::from_secs(2));
+        sleep(Duration::from_secs(60)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn own_backlog_refuses_no_batch() {
+    let load = Arc::<Load>::default();
+    load.add_receive_delay(Duration::from_secs(2));
+    assert!(load.admit_request(1000, Duration::ZERO, || 0).await.is_ok());
 }

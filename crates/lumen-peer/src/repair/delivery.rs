@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, RingMap};
-use lumen_net::Priority;
+use lumen_net::{Priority, RetryClass};
 use lumen_quorum::{HistoryMap, Lineage};
 use lumen_store::{AddressLog, Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
@@ -53,6 +53,10 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
     } else {
         Freshness::Cached
     };
+    if job.is_retry() {
+        let load = repair.services.network.load();
+        load.wait_for_retry(RetryClass::Background, 1).await;
+    }
     let holders = (repair
         .services
         .membership
@@ -267,16 +271,12 @@ async fn offer_records(
     confirmations: &mut Confirmations,
     progress: &mut JobProgress,
 ) {
+    let load = repair.services.network.load();
     let run_offer = async |peer: Arc<PeerRecord>, offered: Vec<IndexEntry>| {
         let mut snapshot = RegionIndex::default();
         snapshot.insert_batch(&offered);
         let kind = RoundKind::Handoff(snapshot);
-        let _permit = (repair
-            .services
-            .network
-            .load()
-            .acquire_permit(Priority::Maintenance))
-        .await;
+        let _permit = load.acquire_permit(Priority::Maintenance).await;
         let started_at = get_epoch_time(&repair.slice);
         let result = run_round(&repair.replication, &peer, range, kind).await;
         (offered, started_at, result)
@@ -307,6 +307,10 @@ async fn offer_records(
         };
         let (offered, started_at, outcome) = match result {
             Ok(Some((offered, started_at, Ok(outcome)))) => (offered, started_at, outcome),
+            Ok(Some(_)) if rounds.is_empty() => {
+                load.wait_for_retry(RetryClass::Background, 1).await;
+                continue;
+            }
             Ok(Some(_)) | Err(_) => continue,
             Ok(None) => break,
         };

@@ -141,7 +141,6 @@ impl BatchSender {
             let peak_latency = writes.late_holders.lock().get_peak_latency();
             (2 * peak_latency).clamp(HEDGE_DELAY + 2 * ROUND_TRIP_TIME, SLOW_SAVE_LATENCY)
                 + queuing_delay
-                + writes.services.network.load().get_backlog_margin()
                 + get_saturation_margin(&writes.services)
         };
         // The channel closes when the request ends. An exchange has no `Accepted`.

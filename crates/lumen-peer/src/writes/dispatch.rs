@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{AddressRange, IdPrefix, RETRACTION_BYTES};
-use lumen_net::Priority;
+use lumen_net::{Priority, RetryClass};
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -18,10 +18,10 @@ use super::grouping::{
 };
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
+use super::stalled_records::is_online;
 use super::tally::Receipt;
 use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, Writes};
-use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
 use crate::placement::REPLICA_COUNT;
 
@@ -29,6 +29,8 @@ const MAX_PAGE_COUNT: usize = 256;
 /// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a
 /// busy one collects concurrent writes into one request.
 const BATCHING_DELAY_PER_PAGE: Duration = Duration::from_millis(4);
+/// What a repeated attempt takes from the retry budget: a look-up and a request.
+const RETRY_REQUEST_COUNT: usize = 2;
 /// The number of outbox entries that the retry loop lists at once.
 pub(super) const RETRY_PAGE_RECORD_COUNT: usize = 1024;
 
@@ -76,8 +78,13 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
             return;
         }
         unsaved.sort();
-        if writes.services.network.is_saturated() {
-            sleep(get_saturation_margin(&writes.services).min(MAX_RETRY_INTERVAL)).await;
+        if freshness == Freshness::Cached && is_online(writes) {
+            let class = match (unsaved.iter()).all(|it| writes.queue.lock().is_retried(&it.id)) {
+                true => RetryClass::Background,
+                false => RetryClass::Foreground,
+            };
+            let load = writes.services.network.load();
+            load.wait_for_retry(class, RETRY_REQUEST_COUNT).await;
         }
     }
     writes.update_queue(|queue| {

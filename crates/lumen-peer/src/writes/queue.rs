@@ -87,9 +87,9 @@ impl WriteQueue {
         self.queued.len() + self.in_flight.len()
     }
 
-    /// Those of them that are not retries.
-    pub fn get_first_submission_count(&self) -> usize {
-        self.get_record_count() - self.retried_ids.len()
+    /// Whether the record is queued or in flight after an earlier submission.
+    pub fn is_retried(&self, id: &IdPrefix) -> bool {
+        self.retried_ids.contains(id)
     }
 
     /// An upper estimate of how long a new request waits on the uplink behind those in flight.
@@ -210,6 +210,10 @@ impl WriteQueue {
 
     pub fn has_waiter(&self, key: &WaiterKey) -> bool {
         self.waiters.contains_key(key)
+    }
+
+    pub fn is_awaited(&self, id: &IdPrefix) -> bool {
+        self.waiters.range(get_waiter_keys(*id)).next().is_some()
     }
 
     /// The records that have a waiter, in ID order.

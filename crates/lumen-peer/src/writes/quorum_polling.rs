@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RING_LENGTH};
-use lumen_net::Priority;
+use lumen_net::{Backoff, Priority, RetryClass};
 use lumen_quorum::{Rule, Voter, VoterHistory};
 use lumen_store::Store;
 use tokio::time::{sleep, timeout};
@@ -16,19 +16,22 @@ use tokio::time::{sleep, timeout};
 use super::Writes;
 use super::grouping::{HolderGroup, OutgoingRecord, group_by_holders};
 use super::message::list_ballot_ranges;
-use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
+use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
 
 /// The pause between the polls for two parts of the ring.
 const FULL_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// What a poll takes from the retry budget: a quorum's requests.
+const POLL_REQUEST_COUNT: usize = 5;
 const PART_COUNT: u64 = 4;
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
 /// Polls for the records that a client waits for. The first polls do not outwait a dead voter, because
 /// the next may find it replaced. The pause and the timeout double while no quorum is found.
 pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
-    let mut pause = HEDGE_DELAY;
+    let mut backoff = Backoff::new(HEDGE_DELAY, TARGET_SAVE_LATENCY);
+    let mut pause = backoff.next_delay();
     loop {
         (writes.wait_for_queue(|queue| queue.copies.has_parked_record().then_some(()))).await;
         let mut ids = writes.queue.lock().list_awaited_ids();
@@ -36,11 +39,11 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
         ids.retain(|id| !writes.is_busy() || writes.queue.lock().copies.is_poll_due(id));
         let has_progressed = poll_voters(&writes, ids.clone(), Freshness::Recent, 3 * pause).await;
         (ids.iter()).for_each(|id| writes.queue.lock().copies.mark_polled(id));
-        pause = match has_progressed {
-            true => HEDGE_DELAY,
-            false => TARGET_SAVE_LATENCY.min(2 * pause),
-        };
-        sleep(pause + get_saturation_margin(&writes.services).min(SLOW_SAVE_LATENCY)).await;
+        if has_progressed {
+            backoff.reset();
+        }
+        pause = backoff.next_delay();
+        sleep(pause).await;
     }
 }
 
@@ -48,7 +51,7 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
 pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
     for round in 0.. {
         (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
-        sleep(FULL_POLL_INTERVAL + get_saturation_margin(&writes.services)).await;
+        lumen_net::sleep_aligned(FULL_POLL_INTERVAL).await;
         let mut ids = {
             let queue = &mut *writes.queue.lock();
             let awaited_ids = queue.list_awaited_ids();
@@ -120,10 +123,20 @@ async fn select_ids_with_quorum(
             id.address(),
         )
     });
-    // In an overload, the quorum is late and not missing, and the probes cost as much as the attempt.
-    if writes.services.network.load().is_shedding() {
+    if ids.is_empty() {
         return ids;
     }
+    let class = match ids.iter().any(|id| writes.queue.lock().is_awaited(id)) {
+        true => RetryClass::Foreground,
+        false => RetryClass::Background,
+    };
+    let load = writes.services.network.load();
+    // In an overload, the quorum is late and not missing, and the probes cost as much as the attempt.
+    if load.is_overloaded() {
+        load.wait_for_retry(class, 1).await;
+        return ids;
+    }
+    load.wait_for_retry(class, POLL_REQUEST_COUNT).await;
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
         Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)

@@ -10,9 +10,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use lumen_core::{AddressRange, IdPrefix};
+use lumen_net::{RetryClass, align_deadline, sleep_aligned};
 use lumen_store::Store;
 use rand::seq::IndexedRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use super::Writes;
 use super::dispatch::{RETRY_PAGE_RECORD_COUNT, run_attempt};
@@ -22,8 +23,6 @@ use super::timing::{SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use crate::membership::{Holders, PeerRecord};
 use crate::placement::REPLICA_COUNT;
 
-/// Added to them in an overload of writes, to which the copies and their handoffs add.
-const SHEDDING_DELAY: Duration = Duration::from_secs(6);
 const CHECK_INTERVAL: Duration = SLOW_SAVE_LATENCY;
 /// A neighbor counts as responsive for this long after its latest datagram.
 const MAX_SILENCE: Duration = Duration::from_secs(6);
@@ -33,14 +32,20 @@ const PING_COUNT: usize = 12;
 const MAX_RECORD_COUNT: usize = 1 << 14;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 
-/// Copies the records of small requests at their deadlines.
+/// Copies the records of recent requests at their deadlines.
 pub(super) async fn run_deadline_loop(writes: Arc<Writes>) {
     let deadlines = &writes.copy_deadlines;
     loop {
-        (writes.wait_for_queue(|_| deadlines.has_requests().then_some(()))).await;
-        sleep(CHECK_INTERVAL).await;
-        let delay = SHEDDING_DELAY * u32::from(writes.services.network.load().is_shedding());
-        let records = deadlines.take_due_records(delay, |id| lacks_copies(&writes, id));
+        let deadline = loop {
+            let changed = writes.queue_changed.notified();
+            match deadlines.get_next_deadline() {
+                Some(deadline) => break deadline,
+                None => changed.await,
+            }
+        };
+        sleep_until(align_deadline(deadline)).await;
+        let is_overloaded = writes.services.network.load().is_overloaded();
+        let records = deadlines.take_due_records(is_overloaded, |id| lacks_copies(&writes, id));
         if !records.is_empty() && is_online(&writes) {
             let task_writes = writes.clone();
             (writes.services.executor())
@@ -57,7 +62,7 @@ pub(super) async fn run_minority_loop(writes: Arc<Writes>) {
         if previous.is_empty() {
             (writes.wait_for_queue(|queue| (queue.get_record_count() > 0).then_some(()))).await;
         }
-        sleep(CHECK_INTERVAL).await;
+        sleep_aligned(CHECK_INTERVAL - lumen_net::TICK / 2).await;
         let mut records = list_unreplicated_records(&writes);
         let scheduled_ids = writes.copy_deadlines.list_ids();
         records.retain(|record| !scheduled_ids.contains(&record.id));
@@ -73,7 +78,7 @@ pub(super) async fn run_minority_loop(writes: Arc<Writes>) {
     }
 }
 
-fn is_online(writes: &Writes) -> bool {
+pub(super) fn is_online(writes: &Writes) -> bool {
     writes.services.membership.get_neighborhood().is_known && !writes.services.network.is_paused()
 }
 
@@ -133,7 +138,11 @@ async fn find_recipients(writes: &Writes) -> Vec<Arc<PeerRecord>> {
     if !are_responsive(&peers) && !writes.services.network.is_saturated() {
         return writes.services.membership.find_responsive_peers().await;
     }
-    peers.sort_by_cached_key(|peer| Reverse(get_arrival_time(peer)));
+    let load = writes.services.network.load();
+    peers.sort_by_cached_key(|peer| {
+        let is_busy = load.is_peer_busy(&peer.peer_id());
+        (is_busy, Reverse(get_arrival_time(peer)))
+    });
     peers
 }
 
@@ -152,6 +161,8 @@ async fn copy_records(writes: &Arc<Writes>, records: Vec<OutgoingRecord>) {
         let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
         ids.retain(|id| lacks_copies(writes, id));
         if !ids.is_empty() {
+            // An admitted record must get its copies, so an empty budget holds back only other retries.
+            (writes.services.network.load()).try_retry(RetryClass::Foreground, REPLICA_COUNT);
             run_attempt(writes, holders, peers.clone(), ids).await;
         }
     };

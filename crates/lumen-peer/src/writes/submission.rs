@@ -138,16 +138,12 @@ async fn save_records(
     if permit.is_err() || writes.queue.lock().is_overloaded() {
         return Err(FULL_QUEUE_ERROR);
     }
-    // In an overload, the records that wait for a retry or a poll are load too.
-    let count_backlog = || match writes.services.network.load().is_shedding() {
-        true => writes.services.store.get_statistics().pending_write_count as usize,
-        false => writes.queue.lock().get_first_submission_count(),
-    };
+    let count_unsaved_records = || writes.queue.lock().get_record_count();
     let load_permit = (writes.services.network.load())
         .admit_request(
             records.len(),
             (timeout.total / 4).min(2 * SLOW_SAVE_LATENCY),
-            count_backlog,
+            count_unsaved_records,
         )
         .await
         .map_err(|retry_after| WriteError::Overloaded { retry_after })?;

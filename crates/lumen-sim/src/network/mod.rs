@@ -35,8 +35,8 @@ pub use nat::{HostKind, MAPPING_TIMEOUT};
 pub use packet_kinds::PACKET_ROLE_NAMES;
 use packet_kinds::PacketKinds;
 use parking_lot::Mutex;
-use processor::Processor;
 pub use processor::{MessageCounts, TRAFFIC_CLASS_NAMES};
+use processor::{Processor, ReceiveQueues};
 use rand::RngExt;
 use shard::NetworkShard;
 use tokio::runtime::Handle;
@@ -274,6 +274,14 @@ impl SimulatedNetwork {
     pub fn set_machine_capacity(&self, machine: MachineIndex, datagrams_per_second: f64) {
         self.get_processor(machine).lock().time_per_datagram =
             Duration::from_secs_f64(datagrams_per_second.recip());
+    }
+
+    /// Gives each machine on the processor of `machine` its own receive queue, for `max_backlog` of work.
+    pub fn set_receive_queues(&self, machine: MachineIndex, max_backlog: Duration) {
+        self.get_processor(machine).lock().receive_queues = Some(ReceiveQueues {
+            max_backlog,
+            empty_times: BTreeMap::new(),
+        });
     }
 
     /// Makes `machine` use the datagram queue of `other_machine`. Call it before `machine` has a peer.

@@ -12,9 +12,6 @@ use tokio::time::Instant;
 use super::endpoint::Endpoint;
 use super::link::reserve_capacity;
 
-/// A machine with a longer queuing delay drops packets, like a full socket buffer.
-const MAX_PACKET_BACKLOG: Duration = Duration::from_secs(2);
-
 impl Endpoint {
     pub(super) fn send_packet(self: &Arc<Self>, Transmit { link, packet }: Transmit, class: usize) {
         let now = Instant::now();
@@ -23,7 +20,7 @@ impl Endpoint {
         if let Some(kinds) = self.network.packet_kinds.get() {
             kinds.lock().add_packet(&packet);
         }
-        let Some(queuing_delay) = self.enqueue_packet(now) else {
+        let Some(queuing_delay) = self.processor.lock().send_packet(now) else {
             return;
         };
         let departed_at = self.reserve_uplink(now, packet.len() as u64) + queuing_delay;
@@ -88,11 +85,12 @@ impl Endpoint {
     /// Passes an arrived packet through the machine's queue to the router.
     pub(super) fn receive_packet(self: Arc<Self>, hop: Hop, packet: Vec<u8>) {
         let now = Instant::now();
-        match self.enqueue_packet(now) {
+        let queuing_delay = self.processor.lock().receive_packet(now, self.machine);
+        match queuing_delay {
             None => {}
-            Some(Duration::ZERO) => self.handle_packet(hop, &packet),
+            Some(Duration::ZERO) => self.handle_packet(hop, &packet, now),
             Some(delay) => (self.shard.clone())
-                .schedule_event(now + delay, move || self.handle_packet(hop, &packet)),
+                .schedule_event(now + delay, move || self.handle_packet(hop, &packet, now)),
         }
     }
 
@@ -127,12 +125,5 @@ impl Endpoint {
         (0..copy_count)
             .map(|_| faults.jitter.mul_f64(rng.random()))
             .collect()
-    }
-
-    /// Returns the queuing delay of one packet, or `None` if the machine drops it.
-    fn enqueue_packet(&self, now: Instant) -> Option<Duration> {
-        let mut processor = self.processor.lock();
-        (processor.get_backlog(now) <= MAX_PACKET_BACKLOG)
-            .then(|| processor.enqueue_datagrams(now, 1))
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
-use lumen_net::{Link as Hop, Received, Route, Router};
+use lumen_net::{Datagram, Link as Hop, Received, Route, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -101,7 +101,7 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn handle_packet(self: Arc<Self>, hop: Hop, packet: &[u8]) {
+    pub(super) fn handle_packet(self: Arc<Self>, hop: Hop, packet: &[u8], received_at: Instant) {
         {
             let mut state = self.state.lock();
             if !state.is_routing() {
@@ -112,7 +112,10 @@ impl Endpoint {
         match self.call_router(TRANSPORT_CLASS, |router, now| {
             router.handle_packet(now, hop, packet)
         }) {
-            Some(Received::Datagram(datagram)) => self.deliver_datagram(datagram),
+            Some(Received::Datagram(datagram)) => self.deliver_datagram(Datagram {
+                received_at,
+                ..datagram
+            }),
             Some(Received::Quic { sender_id, packet }) => {
                 let packet = postcard::from_bytes(&packet[1..]).expect("packets are not corrupted");
                 self.handle_quic_packet(sender_id, packet);
