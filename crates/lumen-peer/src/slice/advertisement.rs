@@ -39,9 +39,10 @@ impl SliceManager {
             false => state.target_range,
         };
         (self.services.membership).advertise_slice(slice, state.max_slice_length);
-        self.services
-            .membership
-            .advertise_target_range(target_range);
+        if self.services.membership.get_own_record().target_range != target_range {
+            (self.services.membership).advertise_target_range(target_range);
+            self.services.voting.target_range_changed.notify_one();
+        }
     }
 }
 

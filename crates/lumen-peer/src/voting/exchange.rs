@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
-use lumen_net::{NetError, sleep_until_tick};
+use lumen_net::{NetError, get_next_tick, sleep_until_tick};
 use lumen_quorum::{HistoryMap, Ledger, Rule, Tally};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -273,18 +273,16 @@ async fn run_polling_loop(voting: &Arc<Voting>) {
     let mut exchange_at = draw_exchange_time();
     let (mut polled_ranges, mut poll_interval) = (Vec::new(), MIN_POLL_INTERVAL);
     let (mut poll_at, mut neighbor_processes) = (Instant::now(), Vec::new());
-    let (mut changes, mut named_ranges) = (voting.watch_changes(), voting.list_named_ranges());
+    let mut changes = voting.watch_changes();
     loop {
         sleep_until_tick(MIN_POLL_INTERVAL + compute_saturation_margin(&voting.network)).await;
         let neighborhood = voting.membership.get_neighborhood();
         if !neighborhood.is_known {
             continue;
         }
-        if changes.borrow_and_update().has_changed() {
-            named_ranges = voting.list_named_ranges();
-        }
+        changes.mark_unchanged();
         let target_range = voting.membership.get_own_record().target_range;
-        let surplus_ranges = subtract_ranges(named_ranges.clone(), [target_range]);
+        let surplus_ranges = subtract_ranges(voting.list_named_ranges(), [target_range]);
         if surplus_ranges.is_empty() || polled_ranges.is_empty() {
             // Usually a proposer tells this peer before the first poll.
             (poll_interval, poll_at) = (MIN_POLL_INTERVAL, Instant::now());
@@ -304,6 +302,14 @@ async fn run_polling_loop(voting: &Arc<Voting>) {
         if has_new_neighbor || Instant::now() >= exchange_at {
             voting.exchange_own_histories(held_range).await;
             exchange_at = draw_exchange_time();
+        }
+        if polled_ranges.is_empty() && !is_witness {
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                () = voting.target_range_changed.notified() => {}
+                () = sleep_until(get_next_tick(exchange_at, MIN_POLL_INTERVAL)) => {}
+            }
         }
     }
 }

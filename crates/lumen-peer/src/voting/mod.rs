@@ -58,6 +58,8 @@ pub(crate) struct Voting {
     /// For the changes that are stored at once.
     persistence_request: Notify,
     persistence_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Signals a new target range in the own record.
+    pub target_range_changed: Notify,
     missing_quorums: Mutex<Vec<MissingQuorum>>,
     /// When a view last found the network saturated.
     saturated_at: Mutex<Option<Instant>>,

@@ -83,6 +83,7 @@ impl Voting {
             changes: Default::default(),
             persistence_request: Default::default(),
             persistence_lock: Arc::default(),
+            target_range_changed: Default::default(),
             missing_quorums: Mutex::default(),
             saturated_at: Mutex::default(),
             ranges_without_quorum: Default::default(),

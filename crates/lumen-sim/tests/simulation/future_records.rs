@@ -195,3 +195,28 @@ fn writes_of_a_founder_with_a_fast_clock_keep_no_peer_from_voting() {
 fn known_issue_writes_of_one_of_two_voters_with_a_fast_clock_keep_no_peer_from_voting() {
     check_joins_after_fast_writes(true);
 }
+
+/// The rounds of the change withhold their votes in thousands of segments.
+#[test]
+fn change_of_voters_beside_many_future_records_leaves_few_histories() {
+    run_simulation(4, async |simulation| {
+        let mut peers = add_voters(&simulation, 9).await;
+        // The first proposers have the lowest IDs.
+        peers.sort_by_key(SimulatedPeer::peer_id);
+        let (timestamp, key) = (
+            Timestamp(simulation.get_true_time().0 + DAY_US),
+            simulation.create_key(),
+        );
+        let sign = |index: u32| VerifiedRecord::sign(&key, timestamp, &index.to_le_bytes());
+        let records = Vec::from_iter((0..19_000).map(|index| sign(index).unwrap()));
+        simulation.add_peer(simulation.allocate_machine()).await;
+        simulation.wait_until_complete().await;
+        crate::catch_up::append_records(&peers[4..], &records);
+        peers[3].kill();
+        let count_histories = || peers[0].peer().get_voter_histories().iter().count();
+        let initial_count = count_histories();
+        let is_installed = || count_histories() > initial_count + 10;
+        (simulation.wait_until("an installation", HEAL_TIMEOUT, is_installed)).await;
+        assert!(count_histories() <= 100, "{}", count_histories());
+    });
+}
