@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cipher::PeerCipher;
@@ -287,6 +288,8 @@ impl RouterDriver {
                 .filter(|_| !self.is_paused());
             tokio::select! {
                 biased;
+                // A timer for the present would cost a context switch, because it ends at the next millisecond.
+                () = consume_budget(), if router_deadline.is_some_and(|time| time <= Instant::now()) => {}
                 () = sleep_until(router_deadline.map_or(next_poll_at, |time| time.min(next_poll_at))) => {}
                 () = self.timer_change.notified() => continue,
             }

@@ -5,13 +5,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lumen_core::{AddressRange, RingMap};
-use lumen_net::Task as Spawned;
+use lumen_net::{Task as Spawned, align_deadline};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep_until};
 
-use super::queue::{MAX_INTERVAL, RepairJob, RepairQueue, RepairTask};
+use super::queue::{MAX_INTERVAL, MIN_INTERVAL, RepairJob, RepairQueue, RepairTask};
 use super::{Repair, RepairState, delivery, gossip};
 use crate::replication::Replication;
 use crate::services::Services;
@@ -42,6 +42,10 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
     loop {
         let wake_time = (repair.slice.get_sized_range())
             .and_then(|slice_range| driver.update_jobs(slice_range));
+        let mut wake_time = wake_time.unwrap_or(Instant::now() + MAX_INTERVAL);
+        if wake_time > Instant::now() + MIN_INTERVAL {
+            wake_time = align_deadline(wake_time);
+        }
         tokio::select! {
             biased;
             () = repair.state_changed.notified() => {}
@@ -58,7 +62,7 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
             () = repair.replication.wait_for_gossip_repair() => if !repair.services.network.is_saturated() {
                 repair.request_task(RepairTask::Gossip);
             },
-            () = sleep_until(wake_time.unwrap_or(Instant::now() + MAX_INTERVAL)) => {}
+            () = sleep_until(wake_time) => {}
         }
     }
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{AddressRange, IdPrefix, RETRACTION_BYTES};
-use lumen_net::{Priority, RetryClass};
+use lumen_net::{Priority, RetryClass, align_deadline};
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::attempt::WriteAttempt;
 use super::eligibility::{can_replicate, find_obstacle, list_temporary_holders};
@@ -262,10 +262,12 @@ pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
             .await;
         enqueue_outbox(&writes).await;
         // The timeout covers an append that finishes after its request was cancelled.
-        interval = match timeout(MAX_RETRY_INTERVAL, writes.retry_needed.notified()).await {
-            Ok(()) => (2 * interval).min(MAX_RETRY_INTERVAL),
-            Err(_) => HEDGE_DELAY,
-        };
+        let deadline = align_deadline(Instant::now() + MAX_RETRY_INTERVAL);
+        if (timeout_at(deadline, writes.retry_needed.notified()).await).is_err() {
+            interval = HEDGE_DELAY;
+            continue;
+        }
+        interval = (2 * interval).min(MAX_RETRY_INTERVAL);
         sleep(HEDGE_DELAY).await;
         let _ = timeout(interval - HEDGE_DELAY, neighborhood.changed()).await;
     }

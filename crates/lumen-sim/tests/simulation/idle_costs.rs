@@ -38,7 +38,7 @@ fn idle_peer_rarely_wakes_without_a_packet_and_rarely_needs_a_disk_thread() {
             [0, 1, 2].map(|index| (counts[index] - initial_counts[index]) as f64 / peer_seconds);
         // `packet_rate` counts sent and received packets.
         let timer_rate = wake_up_rate - packet_rate / 2.0;
-        assert!(timer_rate <= 3.0, "{timer_rate} wake-ups/s");
+        assert!(timer_rate <= 1.5, "{timer_rate} wake-ups/s");
         assert!(disk_job_rate <= 0.1, "{disk_job_rate} disk jobs/s");
     });
 }
