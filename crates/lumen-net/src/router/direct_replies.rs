@@ -76,6 +76,8 @@ impl Router {
             (peer.unconfirmed_hole_count).get_or_insert(u8::from(!is_accepted));
         }
         if is_accepted {
+            // The segments of a short stream take the selected route.
+            peer.replace_forwarded_route(now, Route::Direct(link));
             self.links.grant_allowance(now, link, peer_id, byte_count);
             return Some(Route::Direct(link));
         }

@@ -160,6 +160,13 @@ impl PeerRoutes {
         (self.selection).take_if(|(route, _)| matches!(route, Route::Forwarded { .. }));
     }
 
+    /// Selects `route` in place of a forwarded one, although it has not delivered a packet.
+    pub fn replace_forwarded_route(&mut self, now: Instant, route: Route) {
+        if matches!(self.selection, Some((Route::Forwarded { .. }, _))) {
+            (self.selection, self.selected_at) = (Some((route, now)), now);
+        }
+    }
+
     /// Forgets a route that may have ended with the previous network, unless it is the only one.
     pub fn reset_route_if(&mut self, is_suspect: impl FnOnce(Route) -> bool) {
         (self.selection).take_if(|(route, _)| is_suspect(*route) && self.address.has_route());

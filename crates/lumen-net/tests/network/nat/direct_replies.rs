@@ -40,7 +40,7 @@ async fn first_reply_goes_directly_and_later_exchanges_take_two_packets() {
     );
     // The packet that opens the client's NAT, and the reply.
     let mut expected_count = 2;
-    for (sender, receiver) in [(&client, &server), (&server, &client)] {
+    for (sender, receiver) in [(&server, &client), (&client, &server)] {
         sleep(Duration::from_secs(20)).await;
         assert_eq!(count_direct_packets(), expected_count);
         assert_eq!(
