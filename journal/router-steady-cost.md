@@ -56,7 +56,7 @@ A member can direct replies of 3 times its own bytes to an address on the intern
 ## Keep-alives
 
 Any forwarded packet or datagram of an introducer postpones its keep-alive, up to a renewal every 15 s for the NAT. Maintenance runs only at deadlines, which lie on the shared ticks.
-The longest silence before a keep-alive rose from 5 to 5.1 s, and from 2.5 to 3.1 s for both introducers together.
+In 40 s, an idle router on the in-memory network has 15 deadlines instead of 48. The longest silence before a keep-alive rose from 5 to 5.1 s, and from 2.5 to 3.1 s for both introducers together.
 
 The tick of 1 s had also detected a stopped process. Without it, `peer_that_wakes_on_another_network_is_known_within_two_seconds` failed, because a new address needs two observers.
 Now the first contradicting report sends the other keep-alive at once.
