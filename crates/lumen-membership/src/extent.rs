@@ -54,13 +54,13 @@ impl Side {
     /// The members positioned in the known range in this direction, nearest first.
     pub fn list_members(self, origin: Address, view: &View) -> Vec<&Member> {
         let extent = self.get_extent(origin, view.known_range());
-        let get_distance = |member: &&Member| self.get_distance(origin, member.position);
-        let mut members: Vec<_> = view
-            .iter()
-            .filter(|member| get_distance(member) <= extent)
-            .collect();
-        members.sort_by_key(get_distance);
-        members
+        let is_known = |member: &&Member| self.get_distance(origin, member.position) <= extent;
+        match self {
+            Self::Clockwise => view.iter_from(origin).take_while(is_known).collect(),
+            Self::Counterclockwise => (view.iter_from(origin.wrapping_add(1)).rev())
+                .take_while(is_known)
+                .collect(),
+        }
     }
 }
 

@@ -61,7 +61,7 @@ use self::holder_cache::HolderCache;
 use self::message::{MAX_REQUEST_BYTES, MembershipReply, MembershipRequest, MembershipResponse};
 use self::response_time::ResponseTimes;
 use self::state::MembershipState;
-use self::timing::{DETECTION_TIME, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
+use self::timing::{DETECTION_TIME, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 pub use holder_cache::Holders;
 pub use state::Neighborhood;
 
@@ -177,7 +177,7 @@ impl Membership {
         };
         let max_wait = match response.reply {
             // However many peers join, they delay the heartbeats behind an upload limit by at most this.
-            MembershipReply::Referral { .. } => SLOW_ROUND_TRIP,
+            MembershipReply::Referral { .. } => timing::REQUEST_TIMEOUT / 2,
             // A requester that has stopped reading must not keep other views from being sent.
             _ => DETECTION_TIME,
         };

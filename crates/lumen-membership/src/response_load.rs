@@ -31,13 +31,18 @@ impl ResponseLoad {
         }
     }
 
+    /// Whether a response waits for the upload limit. Other peers should then send what they can.
+    pub fn has_unsent_response(&self) -> bool {
+        Arc::strong_count(&self.unsent_views) > 1 || Arc::strong_count(&self.unsent_others) > 1
+    }
+
     /// Returns whether to send a view instead of a referral, and if so counts it. A peer that
     /// `is_among_nearest` to the target sends it under any load, or all peers could refer to each other.
     pub fn try_admit_view(&mut self, is_among_nearest: bool, now: Instant) -> bool {
         let settled_at = self.views_settled_at.map_or(now, |time| time.max(now));
         let has_spare_capacity = settled_at <= now + SLOW_ROUND_TRIP / 2
             && self.receive_delay < TYPICAL_ROUND_TRIP
-            && Arc::strong_count(&self.unsent_others) == 1;
+            && !self.has_unsent_response();
         // Views that share the upload limit all end after their timeouts.
         let is_admitted =
             Arc::strong_count(&self.unsent_views) == 1 && (has_spare_capacity || is_among_nearest);

@@ -83,6 +83,10 @@ pub(super) fn handle_request(
             MembershipReply::LostContacts(state.contacts.list_lost())
         }
         MembershipRequest::Query(query) => answer_query(state, query),
+        // The requester asks another source.
+        MembershipRequest::Sample(_) if state.response_load.has_unsent_response() => {
+            return Ok(None);
+        }
         MembershipRequest::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
             let mut contacts = convert_routes(state, routes);
@@ -165,10 +169,10 @@ fn compute_difference(
     }
 }
 
-/// Counts the reply to `query` if it is a view, and returns whether nearer peers should send it
-/// instead.
+/// Counts the reply to `query` if it is a view, and returns whether nearer peers should send it instead.
 fn should_delegate_query(state: &mut MembershipState, query: PeerQuery) -> bool {
-    if !matches!(query.scope, QueryScope::View { .. }) {
+    let is_view = matches!(query.scope, QueryScope::View { .. });
+    if !is_view && !state.response_load.has_unsent_response() {
         return false;
     }
     let own_distance = get_ring_distance(state.own.position, query.target);
@@ -176,7 +180,10 @@ fn should_delegate_query(state: &mut MembershipState, query: PeerQuery) -> bool 
         .filter(|member| get_ring_distance(member.position, query.target) < own_distance);
     let is_among_nearest =
         nearer_members.take(NEAREST_DELEGATE_COUNT).count() < NEAREST_DELEGATE_COUNT;
-    !(state.response_load).try_admit_view(is_among_nearest, state.now)
+    match is_view {
+        true => !(state.response_load).try_admit_view(is_among_nearest, state.now),
+        false => !is_among_nearest,
+    }
 }
 
 /// The peers that send the view of `target` under any load, and a few that need no introducer. The

@@ -175,7 +175,6 @@ def check_joins(
     assert poll_until(lambda: all(map(Peer.is_complete, joiners)), 400), joiners[-3:]
 
 
-@expect_failure("responses wait for the limit without a deadline, and retries refill the queue")
 def test_peer_with_an_upload_limit_admits_all_joiners(
     cluster: Cluster, namespace: Namespace, is_control: bool
 ) -> None:
@@ -187,7 +186,6 @@ def test_peer_with_an_upload_limit_admits_all_joiners(
     check_joins(cluster, namespace, ticket, joins_per_second=30)
 
 
-@expect_failure(EXPIRED_REQUESTS)
 def test_peer_that_has_fallen_behind_admits_all_joiners(
     cluster: Cluster, namespace: Namespace, is_control: bool
 ) -> None:

@@ -56,7 +56,7 @@ fn ticket_contact_with_an_upload_limit_admits_every_waiting_peer() {
         ring.add_peers(150, Duration::from_secs(5)).await;
         let durations = join_all(ring.peers.iter().map(|peer| peer.wait_until_known())).await;
         let max_duration = durations.into_iter().max().unwrap();
-        assert!(max_duration < Duration::from_secs(45), "{max_duration:?}");
+        assert!(max_duration < Duration::from_secs(35), "{max_duration:?}");
         ring.wait_until_exact(Duration::from_secs(60)).await;
     });
 }
