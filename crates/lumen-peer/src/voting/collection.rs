@@ -12,7 +12,7 @@ use lumen_core::ranges::{RangeSet, iter_complete_ranges};
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::RetryClass;
 use lumen_quorum::{Ballot, KnownHistories, Tally};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Voting;
 use super::exchange::take_sources;
@@ -26,6 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After this time without a quorum, a few holders are asked for a newer history. Each silent one
 /// is replaced after the same time.
 const FALLBACK_DELAY: Duration = Duration::from_secs(1);
+/// Added to that delay, it bounds the requests to the last holders, which follow the voters' timeouts.
+const LAST_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A voter that the look-up of the holders lacks is usually offline, and the others usually suffice.
 const VOTER_SEARCH_DELAY: Duration = Duration::from_millis(300);
 
@@ -72,7 +74,7 @@ impl Voting {
         report_progress: impl Fn(&Tally),
     ) -> bool {
         let mut running = FuturesUnordered::<BoxFuture<CollectionEvent>>::new();
-        let mut running_ids = BTreeSet::new();
+        let (mut running_ids, mut failed_ids) = (BTreeSet::new(), BTreeSet::new());
         // The voters whose early stamps have arrived since their latest request.
         let mut stamped_ids = BTreeSet::new();
         let mut request_counts = BTreeMap::<PeerId, u32>::new();
@@ -80,7 +82,8 @@ impl Voting {
         // The holders that have been asked for their stamps.
         let mut stamp_source_ids = BTreeSet::new();
         // The others, in the order of the fallback, and the ranges of those that have answered.
-        let (mut unasked_holders, mut answered_ranges) = (Vec::new(), Vec::new());
+        let (mut unasked_holders, mut answered_ranges) =
+            (Vec::<Arc<PeerRecord>>::new(), Vec::new());
         let mut all_holder_ids: Option<Vec<PeerId>> = None;
         let mut has_fallback_started = false;
         let fallback_delay = FALLBACK_DELAY + compute_saturation_margin(&self.network);
@@ -142,6 +145,7 @@ impl Voting {
             };
             let undecided_ranges = tally.list_undecided_ranges();
             let (mut sources, mut retry_class) = (Vec::new(), Some(RetryClass::Foreground));
+            let mut max_wait = None;
             match event {
                 CollectionEvent::FallbackDue | CollectionEvent::RequestsEnded
                     if !has_fallback_started =>
@@ -157,6 +161,8 @@ impl Voting {
                 CollectionEvent::RequestsEnded if unasked_holders.is_empty() => return false,
                 CollectionEvent::RequestsEnded => {
                     sources = std::mem::take(&mut unasked_holders);
+                    sources.retain(|it| !failed_ids.contains(&it.peer_id()));
+                    max_wait = Some(LAST_REQUEST_TIMEOUT + fallback_delay);
                 }
                 CollectionEvent::FallbackDue => {
                     sources =
@@ -190,6 +196,7 @@ impl Voting {
                 }
                 CollectionEvent::Voted(peer_id, _, None) => {
                     request_counts.insert(peer_id, MAX_REQUEST_COUNT);
+                    failed_ids.insert(peer_id);
                 }
                 CollectionEvent::Voted(peer_id, count, Some(ballot)) => {
                     if count == request_counts[&peer_id] {
@@ -216,7 +223,11 @@ impl Voting {
                     if let Some(class) = retry_class.filter(|_| peer_id != self.own_id) {
                         self.network.load().wait_for_retry(class, 1).await;
                     }
-                    CollectionEvent::StampsReceived(peer_id, slice_range, stamps.await)
+                    let stamps = match max_wait {
+                        Some(duration) => timeout(duration, stamps).await.ok().flatten(),
+                        None => stamps.await,
+                    };
+                    CollectionEvent::StampsReceived(peer_id, slice_range, stamps)
                 };
                 running.push(request.boxed());
             }
