@@ -8,6 +8,7 @@ mod driver;
 mod endpoint;
 mod interface_monitor;
 mod quic_socket;
+mod readiness;
 mod receive_window;
 mod relay_server;
 mod send_buffer;

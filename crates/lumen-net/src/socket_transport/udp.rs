@@ -1,6 +1,5 @@
 //! The UDP socket, for IPv4 and IPv6.
 
-use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
@@ -14,10 +13,9 @@ use rustix::io::Errno;
 #[cfg(target_os = "linux")]
 use rustix::net::sockopt;
 use socket2::{Domain, Socket, Type};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
 
 use super::interface_monitor::InterfaceMonitor;
+use super::readiness::RegisteredSocket;
 
 /// The operating system may grant less.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -87,7 +85,7 @@ pub(super) struct ReceivedSegments<'a> {
 }
 
 pub(super) struct UdpPort {
-    socket: UdpSocket,
+    socket: RegisteredSocket,
     state: UdpSocketState,
     pub bound_address: SocketAddr,
     public_ip: Option<IpAddr>,
@@ -110,10 +108,9 @@ impl UdpPort {
         sockopt::set_ip_mtu_discover(&socket, sockopt::Ipv4PathMtuDiscovery::DONT).ok();
         #[cfg(target_os = "linux")]
         enable_receive_timestamps(&socket);
-        let socket = UdpSocket::from_std(socket.into())?;
         Ok(Self {
-            bound_address: socket.local_addr()?,
-            socket,
+            bound_address: (socket.local_addr()?.as_socket()).ok_or(io::ErrorKind::InvalidInput)?,
+            socket: RegisteredSocket::new(socket)?,
             state,
             public_ip,
             interface_monitor: InterfaceMonitor::new(),
@@ -185,13 +182,9 @@ impl UdpPort {
             segment_size,
             src_ip: self.contacted_ips.lock().get(&destination).copied(),
         };
-        let result = self.state.try_send((&self.socket).into(), &transmit);
+        let result = self.state.try_send((&self.socket.0).into(), &transmit);
         match &result {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                // Clears the readiness, so that `wait_until_writable` waits.
-                let send = || self.state.try_send((&self.socket).into(), &transmit);
-                return self.socket.try_io(Interest::WRITABLE, send);
-            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // Segmentation offload refuses segments that need fragmentation.
             Err(error)
                 if matches!(
@@ -210,7 +203,7 @@ impl UdpPort {
     }
 
     pub async fn wait_until_writable(&self) {
-        self.socket.writable().await.ok();
+        self.socket.wait_until_writable().await;
     }
 
     /// Sends one datagram from a new port.
@@ -229,7 +222,7 @@ impl UdpPort {
         loop {
             let mut count = 0;
             let receive = || {
-                count = (self.state).recv((&self.socket).into(), &mut buffers, &mut batch)?;
+                count = (self.state).recv((&self.socket.0).into(), &mut buffers, &mut batch)?;
                 // `recvmmsg` leaves a buffer unused only if the socket is empty. Clearing the
                 // readiness then saves the call that would find it so.
                 match cfg!(target_os = "linux") && count < batch.len() {
@@ -238,10 +231,7 @@ impl UdpPort {
                 }
             };
             // An error reports the failure of an earlier datagram, not of the socket.
-            poll_fn(|context| self.socket.poll_recv_ready(context))
-                .await
-                .ok();
-            self.socket.try_io(Interest::READABLE, receive).ok();
+            self.socket.receive_when_readable(receive).await;
             for (metadata, buffer) in batch[..count].iter().zip(&buffers) {
                 let source = canonicalize_address(metadata.addr);
                 if let (Some(ip), true) =
