@@ -15,9 +15,15 @@ use tokio::io::unix::AsyncFd;
 pub(super) struct RegisteredSocket(pub AsyncFd<Socket>);
 
 #[cfg(unix)]
+fn register_socket(socket: Socket, interest: Interest) -> io::Result<AsyncFd<Socket>> {
+    // SAFETY: `socket` owns its descriptor, and is never replaced.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+}
+
+#[cfg(unix)]
 impl RegisteredSocket {
     pub fn new(socket: Socket) -> io::Result<Self> {
-        AsyncFd::with_interest(socket, Interest::READABLE).map(Self)
+        register_socket(socket, Interest::READABLE).map(Self)
     }
 
     /// Calls `receive` once the socket is readable. After `WouldBlock`, the next call waits for a new datagram.
@@ -28,7 +34,7 @@ impl RegisteredSocket {
     }
 
     pub async fn wait_until_writable(&self) {
-        let register = |socket| AsyncFd::with_interest(socket, Interest::WRITABLE);
+        let register = |socket| register_socket(socket, Interest::WRITABLE);
         match self.0.get_ref().try_clone().and_then(register) {
             Ok(socket) => drop(socket.writable().await),
             // The process has no free descriptor.
@@ -59,4 +65,18 @@ impl RegisteredSocket {
         self.0.try_io(Interest::WRITABLE, clear_readiness).ok();
         self.0.writable().await.ok();
     }
+}
+
+#[tokio::test]
+async fn socket_with_an_empty_send_buffer_is_writable_repeatedly() -> io::Result<()> {
+    let address = (std::net::Ipv4Addr::LOCALHOST, 0).into();
+    let socket = RegisteredSocket::new(super::udp::bind_socket(address, socket2::Type::DGRAM)?)?;
+    for _ in 0..2 {
+        tokio::time::timeout(
+            std::time::Duration::from_secs(60),
+            socket.wait_until_writable(),
+        )
+        .await?;
+    }
+    Ok(())
 }
