@@ -8,7 +8,6 @@
 |---|---|
 | Just a quorum is asked. A late vote gets one substitute, and only then are all voters asked. | Simulation, 40 peers: 12.1 to 9.9 packets per hit |
 | The holders are ranked once, and the usual read never enters the general `collect_votes`. | Not measured alone. The replaced functions had 2 to 3% of a hit's samples, which is a lower bound, because the stacks were truncated. |
-| A miss in a complete range of the own slice goes straight to the voters. | One round trip, and one exchange if the first holder was no voter (arithmetic). It hardly occurs in a large ring. |
 | A hit builds no view of the neighbors, and a ballot without a failure is not rebuilt. | About 2% of a hit's samples |
 | Hedges, substitutes and the search among all holders wait up to 1 s for the retry budget. Busy and suspected holders come last. | Not measured. The wait is bounded because such a request may be the only one that can answer. |
 
@@ -36,7 +35,9 @@ By arithmetic, that affects 8% of the reads at 1% loss. No tail latency was meas
 | Let the first holder collect the votes | It has sessions with the voters, but one holder could then deny a record, unless every vote were signed. |
 | Keep the spare | A sixth of a read's packets, for reads that a substitute serves 140 ms later |
 
-## Wrong guess
+## Wrong guesses
+
+A miss in a complete range of the own slice first went straight to the voters, which saves a round trip, and the table's second build has that. It was removed: a large ring hardly has such reads, and the tests of misbehaving holders need a read to reach one that is no voter.
 
 Without the spare, a read that had overtaken a dead first holder asked it again as a voter, and took 504 ms instead of 360. A read now leaves out the holders that it has found silent.
 

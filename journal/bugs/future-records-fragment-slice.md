@@ -11,7 +11,7 @@
 |---|---|
 | Before | Not complete after 61 s and 116 CPU seconds; 30,001 chunks |
 | With the bound on chunks | Not complete after 61 s; 63 chunks. 99% of the samples were in the tally, which the tester's profile had not shown. |
-| With the ordered boundaries too | Complete after 22 s and 11 CPU seconds; with 40,000 records, 14 s and 5 |
+| With the ordered boundaries too | Complete after 22 s and 11 CPU seconds, and in another run 20 s and 15; with 40,000 records, 14 s and 5 |
 
 **Rejected.** Promoting only whole chunks would let one future record, or one small range without a quorum, keep a sixteenth of the slice `partial`. A limit of 4 ranges for proposals left more writes pending in a simulated full network.
 

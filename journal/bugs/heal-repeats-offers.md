@@ -9,7 +9,7 @@ A store that lacks room stays lagging, because it must go on confirming handoffs
 
 **Rejected, by reasoning.** One collect at a time would use one source's uplink. A transfer in a range that stays advertised as complete would fetch from peers that lack the same records.
 
-**Result.** Real processes, 60,000 records at 300 kB/s, one run each: 2.20 times the compressed records in 38 s before, and 1.05 times in 19 s after.
+**Result.** Real processes, 60,000 records at 300 kB/s, one run each: 2.20 times the compressed records in 38 s before, and 1.05 times in 19 s after. 400,000 records at 100 kB/s now take 356 s. The tester had measured 747 s after a heal, and 354 s after a restart.
 
 **Tests.** `catch_up_after_a_heal_downloads_little_more_than_the_records` (2.28 before, 1.06 after), and `test_catch_up_after_a_partition_downloads_little_more_than_the_records` on real processes.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{FusedFuture, join_all};
-use lumen_core::{AddressRange, ChunkState, PeerId, Record, RecordId, VerifiedRecord};
+use lumen_core::{AddressRange, PeerId, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
 use lumen_quorum::{Ballot, KnownHistories, Rule, Tally};
 use parking_lot::Mutex;
@@ -186,10 +186,6 @@ impl RecordSearch<'_> {
         let (group, reads) = (&self.group, self.group.reads);
         let range = AddressRange::new(self.id.address(), 1);
         let mut tally = reads.services.voting.create_tally(Rule::Read, &[range]);
-        // A record that a complete store lacks is rarely found, so few voters would send the same copy.
-        if reads.slice.get_slice().get_state_at(self.id.address()) == Some(ChunkState::Complete) {
-            return self.ask_voters(&mut tally).await;
-        }
         let mut first_answer = pin!(self.ask_one_holder(tally.get_known_histories()).fuse());
         let first_timeout = FIRST_HOLDER_TIMEOUT + get_saturation_margin(&reads.services);
         let result = group

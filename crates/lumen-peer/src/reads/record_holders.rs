@@ -44,8 +44,8 @@ impl<'a> RecordHolders<'a> {
     }
 
     /// The other holders: those in the most advanced state first, and among them those that are not slow,
-    /// then those without a forwarder, then the likely voters, which get a new record first.
-    /// Empty if the look-up fails.
+    /// then those without a forwarder, then the likely voters, which get a new record first, and then
+    /// those with a connection or a session. Empty if the look-up fails.
     pub async fn find_ranked(&self) -> &[Arc<PeerRecord>] {
         let (reads, services, address) = (self.reads, &self.reads.services, self.address);
         let rank = || async move {
@@ -65,6 +65,7 @@ impl<'a> RecordHolders<'a> {
                         || suspected_ids.contains(&holder.peer_id()),
                     count_hops(reads, holder),
                     *seniority_rank >= MAX_VOTER_COUNT,
+                    (services.network.get_round_trip_time(&holder.peer_id())).is_none(),
                     !services.network.is_recent_peer(&holder.peer_id()),
                 )
             });
