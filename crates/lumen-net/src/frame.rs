@@ -354,11 +354,6 @@ impl FrameReceiver {
 }
 
 impl Stream {
-    /// When the requester of an exchange stops waiting for its response. `None` for a notification or a stream.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        self.sender.deadline
-    }
-
     /// Receives the first message of an incoming stream. If this build cannot decode it, the opener
     /// gets `Unsupported` and the connection stays open.
     pub async fn receive_request<T: DeserializeOwned>(
