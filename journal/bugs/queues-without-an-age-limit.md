@@ -15,6 +15,7 @@ Three other designs were rejected by reasoning:
 
 **Its own gain** (real processes, one run of the tenfold burst at 250 peers, beside compilers; the core was 83% busy before the burst). At most 5 sockets held over 100 kB in the samples that were read, and 1 admitted write missed its copies instead of 524 and 975.
 **It did not end the collapse:** after 180 s, the core was still saturated, and 54% of the writes were saved instead of 7 and 32%. Those earlier runs were on another machine. When all processes of a core wait for it equally, each empties its socket in its turn, and only admitting fewer writes helps.
+Together with the admission by reported backlogs and the cheaper peer, the same run was normal 5 s after the burst, with no missed copy; but the core was then only 36% busy before it.
 
 A wrong guess: the backlog margin of retransmissions seemed redundant at once. Without it, and before the admission of writes used the reports, a simulated hundredfold burst saved 295 writes instead of over 600.
 
