@@ -55,8 +55,10 @@ A member can direct replies of 3 times its own bytes to an address on the intern
 
 ## Keep-alives
 
-Any forwarded packet or datagram of an introducer postpones its keep-alive, up to a renewal every 15 s for the NAT. Maintenance runs only at deadlines, which lie on the shared ticks.
-In 40 s, an idle router on the in-memory network has 15 deadlines instead of 48. The longest silence before a keep-alive rose from 5 to 5.1 s, and from 2.5 to 3.1 s for both introducers together.
+Any forwarded packet or datagram of an introducer postpones its keep-alive, up to a renewal every 15 s for the NAT. Maintenance runs only at deadlines, which lie on the shared ticks or halfway between them.
+In 40 s, an idle router on the in-memory network has 15 deadlines instead of 48. The longest silence before a keep-alive rose from 5 to 5.12 s, and from 2.5 to 2.56 s for both introducers together.
+
+Whole ticks made the latter 3.07 s. After half of the public peers died, the last of 100 simulated peers then had a live introducer after 3.9 to 5.2 s, against 4.2 to 4.6 s before (10 seeds). So it uses half ticks, which gives 4.4 to 4.7 s. All neighbors know a live route after 7.8 to 9.7 s, against 7.5 to 9.7 s.
 
 The tick of 1 s had also detected a stopped process. Without it, `peer_that_wakes_on_another_network_is_known_within_two_seconds` failed, because a new address needs two observers.
 Now the first contradicting report sends the other keep-alive at once.

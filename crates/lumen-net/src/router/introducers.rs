@@ -19,7 +19,7 @@ use crate::{Introducer, PeerAddress, RetryClass, TICK, get_next_tick};
 const KEEP_ALIVE_INTERVAL: Duration = TICK.saturating_mul(5);
 /// The same for the one that was heard first, if neither was heard. So the keep-alives alternate, and
 /// a failure of both is noticed sooner.
-const ALTERNATION_INTERVAL: Duration = TICK.saturating_mul(3);
+const ALTERNATION_INTERVAL: Duration = KEEP_ALIVE_INTERVAL.checked_div(2).unwrap();
 /// A registration is sent at least this often, because some NATs keep a mapping only for outgoing packets.
 pub(super) const RENEWAL_INTERVAL: Duration = TICK.saturating_mul(15);
 /// An introducer that is silent for this long is replaced, and a candidate is given up.
@@ -114,7 +114,11 @@ impl Introducers {
             _ => None,
         };
         let deadline = (active_at + KEEP_ALIVE_INTERVAL).min(entry.sent_at + RENEWAL_INTERVAL);
-        get_last_tick(alternating_at.map_or(deadline, |time| time.min(deadline)))
+        // The interval is no whole number of ticks.
+        let get_last_half_tick =
+            |time| get_last_tick(time).max(get_last_tick(time - TICK / 2) + TICK / 2);
+        (alternating_at.map(get_last_half_tick).into_iter())
+            .fold(get_last_tick(deadline), Instant::min)
     }
 
     /// Counts a forwarded packet or a datagram from `peer_id` on `link` as the answer to a keep-alive.
