@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use lumen_core::AddressRange;
 use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
+use lumen_core::{AddressRange, ChunkState};
 
 use super::{RunningUnit, Transfer};
 use crate::replication::catch_up::forecast::DifferenceSample;
@@ -27,7 +27,8 @@ const GRANULE_COUNT: u64 = 1024;
 const MAX_GRANULES_PER_UNIT: u64 = 64;
 /// No share is left for a source whose dial is older.
 const MAX_DIAL_AGE: Duration = Duration::from_millis(600);
-/// This long before the end of the queue, the units that would outlast the others by as much rejoin it.
+/// This long before the end of the queue, and afterward beside an idle source, the units that would outlast
+/// the others by as much rejoin it.
 const LATE_MARGIN_SECONDS: f64 = 1.0;
 /// Before this, the rate of a source reflects its start.
 const MIN_LATE_AGE: Duration = Duration::from_secs(1);
@@ -106,7 +107,14 @@ impl Transfer<'_> {
             let rate = sample.estimate_rate(source) / round_limit as f64;
             let is_main = main_sources.iter().any(|it| std::ptr::eq(*it, source));
             self.cancel_surplus_rounds(source, round_limit);
-            if !queue.is_empty() {
+            let can_take_unit = |other: &&CatchUpSource| {
+                matches!(other.link, SourceConnection::Connected { .. })
+                    && self.iter_last_rounds(other).next().is_none()
+                    && (self.iter_last_rounds(source)).any(|it| {
+                        other.peer.slice.get_lowest_state(it.range) == Some(ChunkState::Complete)
+                    })
+            };
+            if !queue.is_empty() || main_sources.iter().any(can_take_unit) {
                 let max_bytes = rate * (remaining_seconds + LATE_MARGIN_SECONDS);
                 let is_queue_ending = queued_bytes < total_rate * LATE_MARGIN_SECONDS;
                 self.preempt_late_rounds(source, &sample, is_queue_ending.then_some(max_bytes));
