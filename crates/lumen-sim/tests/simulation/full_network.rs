@@ -161,9 +161,11 @@ fn no_record_is_sent_to_a_peer_without_room() {
             let initial_bytes = sum_transfer_bytes(&peers);
             sleep(Duration::from_secs(20)).await;
             byte_count += sum_transfer_bytes(&peers) - initial_bytes;
-            assert!(get_room_bytes(peer) < 2 * PAYLOAD_BYTES as u64);
         }
-        assert!(byte_count <= 2 * room_bytes, "{byte_count}, {room_bytes}");
+        // Room remains if a peer lacked only a few records in its essential range.
+        let used_bytes = room_bytes - peers[..3].iter().map(get_room_bytes).sum::<u64>();
+        assert!(2 * used_bytes > room_bytes, "{used_bytes}, {room_bytes}");
+        assert!(byte_count <= 2 * used_bytes, "{byte_count}, {used_bytes}");
         // A restart adds catch-up, which otherwise sends records without offers.
         peers[0].start().await;
         let initial_bytes = sum_transfer_bytes(&peers);
