@@ -11,7 +11,7 @@ Half of them were beyond the partition and cost all retransmissions. In a simula
 All other holders are asked before the operation gives up, so it fails in no case in which it found a quorum before, except for its timeout. These requests wait for the retry budget, and so does a failed change of voters that is not urgent.
 A range with only the founder's history still asks all holders at once, because its vote needs all answers. No quorum rule changed.
 
-**Gain.** Simulated, in the first 30 s of a partition at the design's load: from 7.9 to 4.7 voting packets per peer and second, and from 33 to 30 in all. Counting the voters' answers gave about 4.1.
+**Gain.** Simulated, in the first 30 s of a partition at the design's load: from 7.9 to 4.7 voting packets per peer and second, and from 33 to 30 in all. It was 4.1 once the voters' answers counted and retransmissions drew on the budget too.
 Most of the rest are the authors' polls.
 
 **A wrong first version** also asked the dead voters again at the end, and waited another 10 s for them. `dead_neighbors_delay_no_record_and_delay_complete_only_as_a_majority` found that.
