@@ -205,7 +205,7 @@ pub struct CompressedBatch {
 /// Sent once everything before the other side's `EndOfRecords` is durable.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SessionSummary {
-    /// The final digest; `None` in a handoff.
+    /// The final digest; `None` in a handoff, and if a concurrent round has failed to fetch a record.
     pub digest: Option<[u8; 16]>,
     /// Where a record was not transferred although the digests are equal. Only in a round with a ballot.
     pub unconfirmed_ranges: Vec<AddressRange>,

@@ -325,6 +325,11 @@ impl Initiator<'_> {
                     .await
             }
         };
+        // The fallback has no offers, so it would also transfer the records that a side has withdrawn.
+        if matches!(result, Err(SyncError::RecordDeferred)) {
+            stream = self.open_stream(datagram_meter).await?;
+            result = (self.reconcile_range(&mut stream, false, &mut round_trips)).await;
+        }
         if matches!(result, Err(SyncError::DigestMismatch)) {
             tracing::debug!(peer_id = ?self.peer.peer_id(), range = ?self.range, "starting the salted fallback");
             stream = self.open_stream(datagram_meter).await?;
@@ -473,6 +478,9 @@ impl Initiator<'_> {
         *round_trips += later_round_trips;
         if let Some(error) = own.decline_cause.filter(|_| self.ballot_request.is_none()) {
             return Err(error);
+        }
+        if remote_summary.digest.is_none() {
+            return Err(SyncError::RecordDeferred);
         }
         if own.summary.digest != remote_summary.digest {
             return Err(SyncError::DigestMismatch);

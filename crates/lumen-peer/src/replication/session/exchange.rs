@@ -61,7 +61,8 @@ impl Session {
             (self.withhold_records(declined_entries, Withheld::All)).await?;
         }
         let summary = SessionSummary {
-            digest: self.with_round(Round::compute_final_digest).await.ok(),
+            digest: (self.with_round(Round::compute_final_digest).await.ok())
+                .filter(|_| !matches!(decline_cause, Some(SyncError::RecordDeferred))),
             unconfirmed_ranges: (self.unconfirmed.as_ref())
                 .map_or_else(Vec::new, |it| it.lock().list_ranges()),
             ..start_summary()
