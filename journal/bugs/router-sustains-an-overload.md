@@ -15,7 +15,10 @@
 Repeated challenges, punches, route probes, MTU probes and registrations also take a token of the peer's retry budget. In an overload, a peer with one working introducer tries no other, and an
 introducer that still forwards gets a longer timeout. No test covers these two rules or the tokens alone.
 
-Trials of candidates take no token. After a week, most candidates are dead, and their trials would take the tokens that the catch-up needs (by reading).
+A developer, a model, then found in a simulated overload that registrations still took a quarter of the capacity. They were retransmitted after 0.4 s whatever the introducer's delay, and trials were free.
+Now the wait follows that delay (`registrations_at_slow_introducers_are_not_retransmitted`), and trials take tokens in an overload. I did not repeat that simulation.
+
+Otherwise trials of candidates take no token. After a week, most candidates are dead, and their trials would take the tokens that the catch-up needs (by reading).
 
 The timeout of an introducer still grows with the delay of its answers. I had meant to replace that with the backlog signal, but a slow link causes no backlog (`slow_introducers_are_kept`).
 

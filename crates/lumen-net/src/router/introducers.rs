@@ -69,6 +69,11 @@ impl IntroducerRegistration {
         FAILURE_TIMEOUT + DELAY_FACTOR * self.answer_delay
     }
 
+    /// The wait before the first retransmission.
+    fn get_response_timeout(&self) -> Duration {
+        RESPONSE_TIMEOUT.max(2 * self.answer_delay)
+    }
+
     fn is_working(&self, now: Instant) -> bool {
         self.is_accepted && !self.is_silent_for(now, self.get_failure_timeout())
     }
@@ -328,9 +333,8 @@ impl Router {
         registration.sent_at = now;
         registration.unanswered_since.get_or_insert(now);
         registration.backoff.next_attempt_at = None;
-        registration
-            .backoff
-            .try_start_attempt(now, RESPONSE_TIMEOUT);
+        let timeout = registration.get_response_timeout();
+        registration.backoff.try_start_attempt(now, timeout);
         let introducer @ Introducer {
             peer_id,
             socket_address,
@@ -348,17 +352,19 @@ impl Router {
         }
     }
 
-    /// Whether an unanswered registration is sent again now. A trial takes no token: it ends soon, and
-    /// a peer that has just started needs its tokens for its catch-up.
+    /// Whether an unanswered registration is sent again now. A trial takes a token only in an
+    /// overload, because a peer that has just started needs its tokens for its catch-up.
     fn start_retransmission(&mut self, now: Instant, index: usize) -> bool {
         let entry = &mut self.introducers.registrations[index];
         if entry.unanswered_since.is_none() || !entry.backoff.is_due(now) {
             return false;
         }
-        let is_granted =
-            !entry.is_accepted || (self.retry_budget).try_spend(now, RetryClass::Foreground, 1);
+        let is_granted = !(entry.is_accepted || self.retry_budget.is_overloaded(now))
+            || (self.retry_budget).try_spend(now, RetryClass::Foreground, 1);
         if !is_granted {
-            entry.backoff.try_start_attempt(now, RESPONSE_TIMEOUT);
+            entry
+                .backoff
+                .try_start_attempt(now, entry.get_response_timeout());
         }
         is_granted
     }
@@ -447,7 +453,12 @@ impl Router {
             _ if has_pending_trial => (TRIAL_BATCH_SIZE, RESPONSE_TIMEOUT / 2),
             missing_count => (missing_count, RESPONSE_TIMEOUT / 2),
         };
+        let needs_token =
+            self.retry_budget.is_overloaded(now) && !introducers.registrations.is_empty();
         for _ in 0..trial_count {
+            if needs_token && !(self.retry_budget).try_spend(now, RetryClass::Background, 1) {
+                return;
+            }
             let Some(introducer) = self.select_candidate(now) else {
                 return;
             };

@@ -47,6 +47,24 @@ async fn unanswered_challenges_and_requests_for_the_own_address_back_off() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn registrations_at_slow_introducers_are_not_retransmitted() {
+    let (fixture, [peer, _]) = create_pair([HostKind::PortRestricted; 2]).await;
+    (fixture.switch.packets).set_filter(|_, _| Some(Duration::from_millis(700)));
+    sleep(super::FULL_SETTLING_TIME).await;
+    let initial_count = fixture.switch.packets.list_packets().len();
+    sleep(Duration::from_secs(50)).await;
+    let packets = fixture
+        .switch
+        .packets
+        .list_packets()
+        .split_off(initial_count);
+    let pings =
+        (packets.iter()).filter(|sent| sent.sender_id == peer.host.peer_id && is_ping(sent));
+    let ping_count = pings.count();
+    assert!((10..=20).contains(&ping_count), "{ping_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn retransmission_beside_a_direct_route_starts_no_hole_punching() {
     let (fixture, [client, server]) = create_pair([HostKind::PortRestricted; 2]).await;
     client.run_round(&server).await;
