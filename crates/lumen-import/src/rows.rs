@@ -46,6 +46,8 @@ pub struct RowCollector<'a> {
     /// Why the next row is private, apart from its cells.
     pub row_mark: Option<RowMark>,
     pub row_link: Option<RowLink>,
+    /// Whether the next row, if it is omitted, looks like an observation. `None` if its reader cannot tell.
+    pub is_observation: Option<bool>,
     /// Whether the header of the current table has a name twice.
     pub has_repeated_names: bool,
     /// What extension rows inherit: the text of the timestamp, and for a private row whether its mark is certain.
@@ -75,6 +77,7 @@ impl<'a> RowCollector<'a> {
             table_mark: None,
             row_mark: None,
             row_link: None,
+            is_observation: None,
             has_repeated_names: false,
             core_rows: Default::default(),
             skipped_core_ids: Default::default(),
@@ -102,6 +105,7 @@ impl<'a> RowCollector<'a> {
 
     pub fn start_table(&mut self, name: &str) {
         self.locations.start_table(name);
+        self.selection.unread_tables.remove(name);
         self.withheld_keys = self.options.withheld_columns.list_table_keys(Some(name));
         let is_marked = get_column_role(name).is_private() || has_annotation_mark(name);
         self.table_mark = is_marked.then(|| format!("its table is named {name:?}"));
@@ -145,14 +149,12 @@ impl<'a> RowCollector<'a> {
             let _ = add_row(self);
             (self.row_mark, self.row_link) = (None, None);
             let hashes = self.omitted_hashes.take().unwrap_or_default();
-            let is_suspicious =
-                self.details.named_lines.suspicious_lines.last() == Some(&line_number);
-            let reason = match (is_past_end, is_suspicious) {
-                (true, _) if hashes.is_unknown() => return Ok(()),
-                (true, true) => WithholdingReason::Footer,
-                (true, false) => WithholdingReason::PastLastLine,
-                (false, true) => WithholdingReason::Summary,
-                (false, false) => WithholdingReason::Skipped,
+            let reason = match (is_past_end, self.is_observation.take()) {
+                (true, None | Some(false)) if hashes.is_unknown() => return Ok(()),
+                (true, Some(false)) => WithholdingReason::Footer,
+                (true, _) => WithholdingReason::PastLastLine,
+                (false, Some(false)) => WithholdingReason::Summary,
+                (false, _) => WithholdingReason::Skipped,
             };
             self.add_omitted_row(line_number, reason, hashes, texts);
             return Ok(());
@@ -439,6 +441,7 @@ impl<'a> RowCollector<'a> {
         if self.privacy.footer_mark.is_some() {
             self.details.private_indexes = Vec::from_iter(0..summary.row_count);
         }
+        self.details.unread_tables = self.selection.unread_tables;
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;
         let name = options.file_name.clone().or(path.canonicalize().ok());

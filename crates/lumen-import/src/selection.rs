@@ -9,6 +9,8 @@ pub struct Selection<'a> {
     options: &'a ImportOptions,
     /// The values of `--table` that have matched.
     pub matched_tables: Vec<String>,
+    /// The tables that the file is known to have, without those that were read.
+    pub unread_tables: BTreeSet<String>,
     /// The values of `--skip-lines` and `--keep-lines` that have not matched yet.
     unmatched_lines: BTreeSet<u64>,
     skipped_row_count: usize,
@@ -20,13 +22,15 @@ impl<'a> Selection<'a> {
         Self {
             options,
             matched_tables: Vec::new(),
+            unread_tables: BTreeSet::new(),
             unmatched_lines: lines.copied().collect(),
             skipped_row_count: 0,
         }
     }
 
-    /// Returns those of `names` that `--table` selects.
+    /// Returns those of `names` that `--table` selects. Each of `names` is unread until its reader starts it.
     pub fn find_selected_tables(&mut self, names: &[String]) -> Vec<String> {
+        self.unread_tables.extend(names.iter().cloned());
         let mut names = names.to_vec();
         names.retain(|name| self.options.table.contains(name));
         self.matched_tables.extend_from_slice(&names);

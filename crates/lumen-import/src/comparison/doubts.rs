@@ -30,9 +30,14 @@ impl Comparison<'_> {
     fn hash_doubts(&self) -> impl Iterator<Item = u64> {
         let sources_hash = hash_sequence(self.sources.iter().sorted());
         let rows = self.file.details.doubtful_rows.iter();
-        let tables = self.file.summary.tables.iter();
+        // The cause changes if a sheet of notes becomes a table.
+        let hash_table = |name: &String| {
+            let table = self.file.summary.tables.iter().find(|it| it.name == *name);
+            let cause = table.and_then(|table| table.omission_cause.as_deref());
+            !hash_texts([name, cause.unwrap_or_default()])
+        };
         (rows.map(|row| row.content_hash))
-            .chain(tables.map(|table| !hash_texts([&*table.name])))
+            .chain(self.file.details.unread_tables.iter().map(hash_table))
             .map(move |hash| hash_value((sources_hash, hash)))
     }
 
@@ -117,9 +122,9 @@ impl Comparison<'_> {
             return None;
         }
         let states = (self.list_answer_states()).split_off(file.details.doubtful_rows.len());
-        let tables = file.summary.tables.iter().zip(states);
+        let tables = file.details.unread_tables.iter().zip(states);
         let tables = tables.filter(|(_, is_answered)| !is_answered);
-        let names = Vec::from_iter(tables.map(|(table, _)| &table.name));
+        let names = Vec::from_iter(tables.map(|(name, _)| name));
         let cause = if settings.omits_imported_table() {
             "the dataset was also imported from other tables than --table selects".into()
         } else if !names.is_empty() {

@@ -18,6 +18,9 @@ const MIN_SERIAL_DIGIT_COUNT: usize = 7;
 /// list of nests has one row for each.
 const RECURRING_ENTITY_WORDS: &str = "station trap device sensor camera logger recorder observer \
     taxon species";
+/// Only the column's name tells a Unix time from a serial number.
+const TIME_WORDS: &str = "time timestamp datetime date epoch unix* utc ts seconds millis* tijd* datum \
+    *zeit zeitstempel heure horodatage hora fecha";
 const IDENTIFIER_WORDS: &str = "id uuid guid uri url lsid key code number nr serial";
 
 /// Ignores the column order, the case and punctuation of names, blank cells, and whitespace around values.
@@ -102,8 +105,8 @@ pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     names.map(hash_column_name).collect()
 }
 
-/// Whether the key with `cells`, which are names and texts, does not recur in an unrelated file, as a row number does.
-pub fn is_globally_unique(cells: &[(&str, &str)]) -> bool {
+/// Those of the key columns `names` in which a unique identifier does not recur in an unrelated file.
+pub fn select_identifier_columns(mut names: Vec<&str>) -> Vec<&str> {
     let is_recurring = |name| {
         has_listed_word(RECURRING_ENTITY_WORDS, name)
             && has_only_listed_words(
@@ -111,24 +114,33 @@ pub fn is_globally_unique(cells: &[(&str, &str)]) -> bool {
                 name,
             )
     };
-    cells.iter().any(|(_, text)| is_unique_identifier(text))
-        && !cells.iter().all(|(name, _)| is_recurring(name))
+    let names_observation = !names.iter().all(|name| is_recurring(name));
+    let is_time =
+        |name| has_listed_word(TIME_WORDS, name) && !has_listed_word(IDENTIFIER_WORDS, name);
+    names.retain(|name| names_observation && !is_time(name));
+    names
 }
 
 /// Whether `text` is a UUID or a URI, or has a serial number of a database.
-fn is_unique_identifier(text: &str) -> bool {
+pub fn is_unique_identifier(text: &str) -> bool {
     let is_uuid = |part: &str| part.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
     let mut parts = text.split(|it: char| !it.is_ascii_hexdigit() && it != '-');
     let scheme = text.trim().split_once(':').map(|it| it.0.to_lowercase());
     let is_serial_number = |digits: &str| {
-        let is_compact_date = digits.len() == 8 && ["19", "20"].contains(&&digits[..2]);
-        digits.trim_start_matches('0').len() >= MIN_SERIAL_DIGIT_COUNT && !is_compact_date
+        digits.trim_start_matches('0').len() >= MIN_SERIAL_DIGIT_COUNT && !is_compact_time(digits)
     };
     parts.any(is_uuid)
         || matches!(scheme.as_deref(), Some("urn" | "http" | "https"))
         || text
             .split(|it: char| !it.is_ascii_digit())
             .any(is_serial_number)
+}
+
+/// Whether `digits` are a date, alone or with an hour and minutes, as in `202505010600`.
+fn is_compact_time(digits: &str) -> bool {
+    [8, 12, 14].contains(&digits.len())
+        && ["19", "20"].contains(&&digits[..2])
+        && jiff::civil::Date::strptime("%Y%m%d", &digits[..8]).is_ok()
 }
 
 /// The [`RowIdentity::source`] of the rows that `--source` gives `name`.

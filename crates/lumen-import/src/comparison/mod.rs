@@ -18,6 +18,7 @@ mod withheld_rows;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
 pub use digest_cache::{DigestCache, RETRACTION_DIGEST};
@@ -86,8 +87,22 @@ impl<'a> Comparison<'a> {
         datasets: &'a Datasets,
     ) -> anyhow::Result<Self> {
         let key_columns = list_key_columns(&settings.options);
-        let identify_row =
-            |_, row: &Members| Some(RowIdentity::from_members(row, &key_columns, &[]));
+        let names = file.details.columns.keys().map(String::as_str);
+        let key_names = names.filter(|name| key_columns.contains(&hash_column_name(name)));
+        let identifier_names = identity::select_identifier_columns(key_names.collect());
+        // One program writes all keys of a file, but some of its serial numbers can be short or resemble a date.
+        let has_identifier = AtomicBool::new(false);
+        let identify_row = |_, row: &Members| {
+            if !identifier_names.is_empty() && !has_identifier.load(Relaxed) {
+                let mut cells = row.iter_cells();
+                if cells.any(|(name, text)| {
+                    identifier_names.contains(&name) && identity::is_unique_identifier(&text)
+                }) {
+                    has_identifier.store(true, Relaxed);
+                }
+            }
+            Some(RowIdentity::from_members(row, &key_columns, &[]))
+        };
         let identities = file.map_rows(|_| true, identify_row)?;
         let dropped_identities = file.details.dropped_rows.iter().map(|row| &row.identity);
         let sources = identities
@@ -149,8 +164,7 @@ impl<'a> Comparison<'a> {
             );
             (comparison.key_columns, comparison.keys) = Default::default();
         }
-        comparison.has_global_keys =
-            !comparison.keys.is_empty() && comparison.is_first_key_global()?;
+        comparison.has_global_keys = !comparison.keys.is_empty() && has_identifier.into_inner();
         for (index, row) in (0..).zip(&file.details.dropped_rows) {
             let digests = comparison.dropped_digests.entry(&row.ignored_columns);
             digests.or_default().insert(row.identity.digest, index);
@@ -209,18 +223,6 @@ impl<'a> Comparison<'a> {
             }
         }
         Ok(())
-    }
-
-    /// One program writes all keys of a file, so the first shows their kind. Blocks.
-    fn is_first_key_global(&self) -> io::Result<bool> {
-        let payloads = self.file.read_payloads(&[0])?;
-        Ok(Members::from_payload(&payloads[0]).is_some_and(|members| {
-            let mut cells = Vec::from_iter(members.iter_cells());
-            cells.retain(|(name, _)| self.key_columns.contains(&hash_column_name(name)));
-            identity::is_globally_unique(&Vec::from_iter(
-                cells.iter().map(|(name, text)| (*name, &**text)),
-            ))
-        }))
     }
 
     /// Whether no option and no earlier import says what the file is.

@@ -32,7 +32,7 @@ pub struct ImportPlan {
     pub equal_rows: Vec<(usize, Option<u32>)>,
     /// The index and the timestamp of those that were imported by an earlier release or another peer.
     pub unlogged_rows: Vec<(usize, Timestamp)>,
-    /// Whether this is the dataset's first import, and no import on this peer has published those rows.
+    /// Whether no stored dataset has the options, and no import on this peer has published those rows.
     pub has_unknown_options: bool,
     /// Whether the import log shows that the import of those rows omitted lines.
     pub has_logged_omission: bool,
@@ -179,9 +179,7 @@ impl Comparison<'_> {
         };
         let examples = missing_rows.iter().filter_map(describe_row);
         plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
-        let is_first_import =
-            self.settings.dataset.is_some() && self.settings.get_stored_dataset().is_none();
-        plan.has_unknown_options = is_first_import
+        plan.has_unknown_options = self.settings.get_stored_dataset().is_none()
             && !plan.unlogged_rows.is_empty()
             && self.find_earlier_version(&plan)?.is_none();
         plan.review = self.review_withheld_rows(&public_ids, &published.withdrawn_ids, &plan);

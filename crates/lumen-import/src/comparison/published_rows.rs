@@ -81,7 +81,11 @@ impl PublishedRows {
                 (comparison.dropped_digests.iter()).filter_map(|(ignored, it)| {
                     it.get(&RowIdentity::from_members(&members, &[], ignored).digest)
                 });
-            let dropped_index = key.and_then(|key| comparison.dropped_keys.get(&key));
+            // Each source can number its rows from 1.
+            let is_key_comparable =
+                comparison.has_global_keys || comparison.sources.contains(&identity.source);
+            let dropped_index = key.filter(|_| is_key_comparable);
+            let dropped_index = dropped_index.and_then(|key| comparison.dropped_keys.get(&key));
             let row = PublishedRow {
                 record_id: record.id(),
                 identity,

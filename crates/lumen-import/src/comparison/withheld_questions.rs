@@ -1,6 +1,7 @@
 //! The questions that the review of the withheld rows causes.
 
 use super::{Comparison, ImportPlan};
+use crate::datasets::WithholdingReason::{PastLastLine, Skipped};
 use crate::datasets::{MISSING_ROWS, WITHDRAWN_ROWS, WITHHELD_ROWS};
 use crate::{Question, QuestionKind, format_count};
 
@@ -106,11 +107,13 @@ impl Comparison<'_> {
     /// The new rows that an import with unknown options has seemingly read without publishing them:
     /// those above its last row, or all if it may have omitted lines or the file is older than its records.
     fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
-        let (file, options) = (self.file, &self.settings.options);
+        let file = self.file;
         let Some(&(last_index, _)) = plan.unlogged_rows.iter().max() else {
             return Vec::new();
         };
-        let omits_lines = !options.skip_lines.is_empty() || options.last_line.is_some();
+        // A total or an invalid row must be omitted anyway, so that does not repeat the earlier options.
+        let omits_lines = (file.details.omitted_rows.iter())
+            .any(|row| matches!(row.reason, Skipped | PastLastLine) && row.hashes.digest != 0);
         let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
         let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
         let mut indexes = plan.new_indexes.clone();
@@ -119,8 +122,8 @@ impl Comparison<'_> {
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
         // Nothing tells an appended row from one that another computer has withheld at the end of the file.
         // The question about unknown withdrawals covers all new rows too, and names that cause.
-        let may_have_all_rows = is_unchanged
-            || plan.has_unknown_options && !omits_lines && plan.review.unknown_count == 0;
+        let may_have_all_rows =
+            is_unchanged || plan.has_unknown_options && plan.review.unknown_count == 0;
         let is_passed = |index| is_version && (may_have_all_rows || index < last_index);
         indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
         indexes

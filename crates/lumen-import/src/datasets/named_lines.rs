@@ -11,8 +11,6 @@ pub struct NamedLines {
     pub first_line: Option<u64>,
     /// The line and the hash of each named or found row, in the order of the file.
     pub rows: Vec<(u64, u64)>,
-    /// The omitted lines that do not look like observations of the table.
-    pub suspicious_lines: Vec<u64>,
 }
 
 impl NamedLines {

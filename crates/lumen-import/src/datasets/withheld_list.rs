@@ -32,7 +32,7 @@ pub enum WithholdingReason {
     Private = 3,
     #[default]
     Withdrawn = 4,
-    /// A row after `--last-line` that belongs to another table, such as a summary.
+    /// A row after `--last-line` that is no observation of the table, as in a summary.
     Footer = 5,
 }
 

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::layout::{Layout, has_column_names};
 use super::row::Row;
+use super::row_classifier::has_summary_label;
 use super::row_shape::ObservationShape;
 use crate::columns::get_column_role;
 use crate::format_excerpt;
@@ -86,7 +87,9 @@ pub struct BodyScanner<'a> {
     shape: ObservationShape<'a>,
     has_observations: bool,
     /// Whether the current row belongs to another table, beyond `--last-line`.
-    pub is_in_other_table: bool,
+    is_in_other_table: bool,
+    /// Whether a blank line or a row that is no observation has occurred beyond `--last-line`.
+    has_table_ended: bool,
     pending_mark: Option<PendingMark>,
 }
 
@@ -97,6 +100,7 @@ impl<'a> BodyScanner<'a> {
             shape: ObservationShape::from_layout(layout),
             has_observations: false,
             is_in_other_table: false,
+            has_table_ended: false,
             pending_mark: None,
         }
     }
@@ -115,10 +119,12 @@ impl<'a> BodyScanner<'a> {
         if row.blank_line_count > 0 && follows_observation {
             self.apply_footer(collector);
         }
-        if collector.options.is_past_end(line_number)
-            && self.track_other_table(row, next_row, suspicion, collector)
-        {
-            return suspicion;
+        if collector.options.is_past_end(line_number) {
+            self.has_table_ended |=
+                row.blank_line_count > 0 || !self.is_observation(row, suspicion);
+            if self.track_other_table(row, next_row, suspicion, collector) {
+                return suspicion;
+            }
         }
         let is_skipped = collector.options.skip_lines.contains(&line_number);
         let is_kept = collector.options.keep_lines.contains(&line_number);
@@ -151,6 +157,16 @@ impl<'a> BodyScanner<'a> {
             self.set_pending_mark(row, describe_note(line_number, &mark, collector));
         }
         suspicion
+    }
+
+    /// Whether the current `row`, which is omitted, is an observation of the table. One that is malformed or
+    /// below a footer must have the shape of the others. `suspicion` is the result of [`Self::add_row`].
+    pub fn is_observation(&self, row: &Row, suspicion: Option<&str>) -> bool {
+        let is_regular = suspicion.is_none() && !self.has_table_ended;
+        !self.is_in_other_table
+            && suspicion.is_none_or(|text| SuspiciousRow::SYNTAX_ERRORS.contains(&text))
+            && (is_regular || self.shape.is_complete(row))
+            && (!has_summary_label(row.get_first_value()) || self.shape.has_known_first_value(row))
     }
 
     /// Returns whether `row` is the header or an observation of another table.

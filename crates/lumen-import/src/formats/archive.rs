@@ -155,6 +155,11 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
         descriptor_path,
         input,
     };
+    // The entries that the descriptor lists count under the names of their tables.
+    let locations = tables.iter().flat_map(|table| &table.locations);
+    for path in locations.flat_map(|location| archive.resolve_location(location)) {
+        collector.selection.unread_tables.remove(&path);
+    }
     let names = Vec::from_iter(tables.iter().map(|table| table.locations[0].clone()));
     let selected_names = collector.selection.find_selected_tables(&names);
     let (mut omission_causes, mut file_count, mut total_bytes) = (Vec::new(), 0, 0_u64);

@@ -24,6 +24,8 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
     let paths = (collector.selection).find_selected_tables(&outline.array_paths);
     if paths.is_empty() {
         check_for_wrapper(&outline, is_line_based, collector)?;
+        // The object is a row, so its arrays are read with it.
+        (collector.selection.unread_tables).retain(|name| !outline.array_paths.contains(name));
         if is_line_based {
             return read_json_lines(input, collector);
         }

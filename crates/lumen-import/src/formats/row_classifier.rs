@@ -33,6 +33,12 @@ const MIN_VALUES_IN_DENSE_ROW: usize = 3;
 /// Bounds the memory for a table whose labels are all distinct.
 const MAX_LABEL_COUNT: usize = 4096;
 
+/// Whether `label` names a total or a statistic.
+pub fn has_summary_label(label: &str) -> bool {
+    is_listed(STATISTIC_LABELS, &split_words(label).concat())
+        || has_listed_word(SUMMARY_WORDS, label)
+}
+
 #[derive(Clone, Copy, Default)]
 struct ColumnProfile {
     number_count: usize,
@@ -271,9 +277,8 @@ impl RowClassifier {
         let has_labels = |column: &ColumnProfile| column.text_count == profile.row_count;
         let is_total = match row.iter_values().filter(|it| !is_numeric(it)).at_most_one() {
             Ok(Some(label)) => {
-                let is_statistic = is_listed(STATISTIC_LABELS, &split_words(label).concat());
                 (is_at_boundary && !self.earlier_labels.contains(label) || is_sparser)
-                    && (is_statistic || has_listed_word(SUMMARY_WORDS, label))
+                    && has_summary_label(label)
             }
             Ok(None) => is_at_boundary && is_sparser && profile.columns.iter().any(has_labels),
             Err(_) => false,

@@ -92,7 +92,12 @@ impl<'a> ObservationShape<'a> {
         }
     }
 
-    fn has_known_first_value(&self, row: &Row) -> bool {
+    /// Whether `row` has the usual width, and a number in each numeric column.
+    pub fn is_complete(&self, row: &Row) -> bool {
+        !self.is_truncated(row) && self.iter_numeric_columns(row).all(is_numeric)
+    }
+
+    pub fn has_known_first_value(&self, row: &Row) -> bool {
         self.first_values.contains(&row.get_first_value())
     }
 

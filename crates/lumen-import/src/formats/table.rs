@@ -102,9 +102,7 @@ pub fn read_table(
         is_at_end = collector.options.is_past_end(line_number + 1);
         let is_omitted = collector.options.skip_lines.contains(&line_number)
             || collector.options.is_past_end(line_number);
-        let is_suspicious = suspicion.is_some() || annotations.is_in_other_table;
-        let suspicious_lines = &mut collector.details.named_lines.suspicious_lines;
-        suspicious_lines.extend((is_omitted && is_suspicious).then_some(line_number));
+        collector.is_observation = is_omitted.then(|| annotations.is_observation(&row, suspicion));
         let texts = row.iter_texts();
         collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {

@@ -17,6 +17,9 @@ const TABLE_NAMES: &str =
 const METADATA_NAMES: &str = "readme* license.txt licence.txt license-cc* licence-cc* license_cc* licence_cc* \
     citation.txt citations.txt rights.txt \
     terms_of_use.txt datapackage.json";
+/// Any other entry may have rows, also in a format that cannot be imported.
+const ATTACHMENT_NAMES: &str =
+    "*.xml *.md *.pdf *.jpg *.jpeg *.png *.gif *.heic *.tif *.tiff *.wav *.mp3 *.flac *.mp4 *.mov";
 /// The names of entries that identify other formats.
 const OTHER_KINDS: [(&str, &str); 5] = [
     ("workbook.bin", "an XLSB workbook"),
@@ -74,6 +77,11 @@ fn is_table_path(path: &str) -> bool {
     is_listed(TABLE_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
 }
 
+fn may_have_rows(path: &str) -> bool {
+    let name = get_file_name(path);
+    !is_listed(ATTACHMENT_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
+}
+
 /// Without a result, it has replaced `file` by the table in it.
 pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Option<ImportFormat>> {
     let mut archive = ZipArchive::new(&*file).context("the ZIP archive is damaged")?;
@@ -87,7 +95,10 @@ pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Opti
         && (!has_entry(DESCRIPTOR_NAME) || has_entry("mimetype"))
     {
         bail!(refuse_content(kind));
-    } else if has_entry(DESCRIPTOR_NAME) {
+    }
+    let table_paths = paths.iter().filter(|path| may_have_rows(path));
+    (collector.selection.unread_tables).extend(table_paths.cloned());
+    if has_entry(DESCRIPTOR_NAME) {
         return Ok(Some(ImportFormat::Dwca));
     }
     let map_kind = MAP_KINDS.iter().find(|(names, _)| has_entry(names));
@@ -106,6 +117,7 @@ pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Opti
             bail!(collector.selection.ask_for_table(message, &paths))
         }
     };
+    collector.selection.unread_tables.remove(path);
     let entry = archive.by_name(path)?;
     check_file_size(entry.size())?;
     let note = format!("Only {path:?} of the ZIP archive is read.");

@@ -47,8 +47,10 @@ fn record_that_only_has_the_key_of_a_row_causes_a_question_until_it_is_answered(
 
     let mut peer = create_restored_peer()?;
     let extended = format!("{BIRDS}4,Swan,1,\n");
-    let command = "birds.csv --forget withheld-rows";
-    peer.assert_question(command, &extended, "--forget withheld-rows,foreign-records");
+    peer.assert_question("birds.csv", &extended, "--forget foreign-records");
+    let command = "birds.csv --forget foreign-records";
+    peer.assert_question(command, &extended, "may have withheld 1 row (line 5)");
+    peer.assert_question(command, &extended, "--forget foreign-records,withheld-rows");
     peer.assert_counts(
         "birds.csv --replace --forget withheld-rows,foreign-records",
         &extended,
@@ -267,6 +269,86 @@ fn rows_of_a_hidden_sheet_are_withdrawn_only_after_a_question() {
     peer.assert_question(&format!("{command} --forget table"), &file, "June");
     let command = format!("{command} --table May --table June");
     peer.assert_question(&command, &file, "its sheet is hidden");
+}
+
+#[test]
+fn rows_of_an_unread_table_of_any_format_are_withdrawn_only_after_a_question() -> Result<()> {
+    let (whole, first, second) = (
+        "name,n\nHeron,1\nCoot,2\n",
+        "name,n\nHeron,1\n",
+        "name,n\nCoot,2\n",
+    );
+    let split_archive = |name| create_archive(&[("a.csv", first), (name, second)]);
+    let extension = create_extension("Measurement", "m.dat", "type");
+    let create_dwca = |extension| {
+        create_extended_archive("", "a\tx\t2024\n", extension, &[("m.dat", b"a,wing\n")])
+    };
+    let archive = create_archive(&[("a.csv", whole)]);
+    for (command, original, edited, table) in [
+        (
+            "a.zip --table a.csv",
+            archive.clone(),
+            split_archive("b.csv"),
+            "b.csv",
+        ),
+        ("a.zip", archive, split_archive("b.ods"), "b.ods"),
+        ("a.zip", create_dwca(&extension), create_dwca(""), "m.dat"),
+        (
+            "a.json --table rows",
+            br#"{"rows":[{"name":"Heron"},{"name":"Coot"}]}"#.into(),
+            br#"{"rows":[{"name":"Heron"}],"verified":[{"name":"Coot"}]}"#.into(),
+            "verified",
+        ),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        peer.assert_counts(command, original, [2, 0]);
+        let command = format!("{command} --replace");
+        peer.assert_question(&command, &edited, &format!("not read: {table:?}."));
+        peer.assert_counts(&format!("{command} --forget other-tables"), edited, [0, 1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn known_table_photo_or_array_inside_a_row_causes_no_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    for (count, photo, expected) in [(1, "1.jpg", [1, 0]), (2, "2.jpg", [1, 1])] {
+        let table = format!("name,n\nHeron,{count}\n");
+        let files = [
+            ("a.csv", &*table),
+            ("sites.csv", "site\nPond\n"),
+            (photo, ""),
+        ];
+        peer.assert_counts(
+            "a.zip --table a.csv --replace",
+            create_archive(&files),
+            expected,
+        );
+    }
+    peer.assert_counts("b.jsonl", "{\"species\":\"Coot\",\"media\":[]}\n", [1, 0]);
+    let rows = "{\"species\":\"Coot\",\"media\":[{\"id\":1}]}\n{\"species\":\"Owl\"}\n";
+    peer.assert_counts("b.jsonl --replace", rows, [2, 1]);
+    Ok(())
+}
+
+#[test]
+fn sheet_of_notes_that_becomes_a_table_is_a_new_doubt() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let file = create_two_sheets(&create_sheet("name,n\nHeron,1\nCoot,2"), "Notes");
+    peer.assert_counts("a.xlsx --table May", file, [2, 0]);
+    let file = create_two_sheets(&create_sheet("name,n\nHeron,1"), "name,n\nCoot,2");
+    peer.assert_question("a.xlsx --table May --replace", file, "June");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_row_that_moves_to_a_known_unread_table_is_withdrawn() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let file = r#"{"may":[{"name":"Heron"},{"name":"Coot"}],"june":[{"name":"Owl"}]}"#;
+    peer.assert_counts("a.json --table may", file, [2, 0]);
+    let file = r#"{"may":[{"name":"Heron"}],"june":[{"name":"Owl"},{"name":"Coot"}]}"#;
+    peer.assert_question("a.json --table may --replace", file, "june");
 }
 
 #[test]

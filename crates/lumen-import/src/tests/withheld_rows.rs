@@ -208,13 +208,88 @@ fn question_offers_the_lines_of_the_rows_only_where_lines_can_be_skipped() -> Re
 #[test]
 fn second_computer_asks_once_about_the_last_rows_of_an_edited_file() -> Result<()> {
     let table = format!("{TABLE}Wren,2024-05-05,1,\n");
-    for (answer, new_count) in [("--skip-lines 5", 1), ("--forget withheld-rows", 2)] {
+    for (answer, new_count) in [
+        ("--skip-lines 5 --forget withheld-rows", 1),
+        ("--forget withheld-rows", 2),
+    ] {
         let (_, mut peer) = create_peers()?.swap_remove(0);
         peer.restore_key()?;
         let command = "a.csv --skip-equal-rows";
         peer.assert_question(command, &table, "may have withheld 2 rows (line 5, line 6)");
         peer.assert_counts(&format!("{command} {answer}"), &table, [new_count, 0]);
         peer.assert_counts("a.csv", format!("{table}Tit,2024-05-06,7,\n"), [1, 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn omitted_total_is_no_answer_for_the_last_rows_on_a_second_computer() -> Result<()> {
+    for option in ["--skip-lines 6", "--last-line 5"] {
+        let (_, mut peer) = create_peers()?.swap_remove(0);
+        peer.restore_key()?;
+        let command = format!("a.csv --skip-equal-rows {option}");
+        let table = format!("{TABLE}Total,,19,\n");
+        peer.assert_question(&command, table, "may have withheld 1 row (line 5)");
+    }
+    Ok(())
+}
+
+#[test]
+fn serial_number_identifies_a_row_whatever_the_other_keys_are() -> Result<()> {
+    for (first_key, key) in [(981933, 151234002), (20240501, 1746082800), (17, 20481932)] {
+        let mut peer = MemoryPeer::new()?;
+        let table = format!("occurrenceID,species,sensitive\n1,Coot,\n{key},Eagle,yes\n");
+        peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+        let table = format!("occurrenceID,species\n{first_key},Wren\n{key},Eagle\n");
+        peer.assert_question("b.csv --dataset b", table, "withheld 1 row (line 3)");
+    }
+    Ok(())
+}
+
+#[test]
+fn time_as_a_key_identifies_no_row_of_another_file() -> Result<()> {
+    for (column, prefix) in [
+        ("time", "174607920"),
+        ("unixTimestamp", "174607920000"),
+        ("clip", "20250501060"),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let create_table = |first, second| {
+            format!("{column},species,sensitive\n{prefix}1,{first}\n{prefix}2,{second}\n")
+        };
+        let options = format!("--key {column} --private-rows drop");
+        let table = create_table("Heron,", "Eagle,yes");
+        peer.assert_counts(&format!("a.csv {options}"), table, [1, 0]);
+        let table = create_table("Owl,yes", "Swan,");
+        let notes = peer.assert_counts(&format!("b.csv --dataset b {options}"), table, [1, 0]);
+        assert!(notes.contains("Dropped: 1"), "{notes}");
+    }
+    Ok(())
+}
+
+#[test]
+fn row_number_of_another_source_does_not_make_a_private_row_public() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "occurrenceID,species,sensitive\n1,Coot,\n2,Teal,\n3,Swan,\n";
+    peer.assert_counts("a.csv --source monday --private-rows drop", table, [3, 0]);
+    let table = table.replace("Swan,", "Eagle,yes");
+    let notes = peer.assert_counts("a.csv --source tuesday", table, [2, 0]);
+    assert!(notes.contains("Dropped: 1"), "{notes}");
+    Ok(())
+}
+
+#[test]
+fn malformed_or_detached_observation_after_the_last_line_is_no_footer() -> Result<()> {
+    for tail in [
+        "Eagle,2024-05-20,2,,check ID",
+        "Eagle,2024-05-20,2",
+        "Eagle,,2,",
+        "Total,,19,\n\nEagle,2024-05-20,2,",
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        peer.assert_counts("a.csv --last-line 5", format!("{TABLE}{tail}\n"), [4, 0]);
+        let table = format!("{TABLE}Eagle,2024-05-20,3,\nOwl,2024-05-22,1,\n");
+        peer.assert_question("a.csv --last-line 6", table, "no longer has 1 row");
     }
     Ok(())
 }
@@ -349,6 +424,10 @@ fn row_that_is_public_without_a_source_is_not_reported_as_dropped() {
 fn changed_total_or_table_after_the_last_line_causes_no_question() -> Result<()> {
     for footer in [
         "Total,,N",
+        "\nTotal,,1N\nSpecies seen,,N",
+        "\nSummary,,\nSpecies,N,\nVisits,1N,",
+        "\nsite,2025,\nPond,N,\n\nWood,1N,",
+        "Maximum,2024-05-0N,N",
         "\nsite,area,visits\nPond,4,N\nWood,9,1N\nMoor,7,2N\nDune,5,3N",
     ] {
         let mut peer = MemoryPeer::new()?;

@@ -115,6 +115,9 @@ async fn published_key_gets_no_second_row_also_after_key_import() -> Result<()> 
     ] {
         importer.peer_index = peer_index;
         edited += row;
+        if peer_index == 4 {
+            importer.assert_question("a.csv", &edited, &["may have withheld 1 row (line 5)"]);
+        }
         importer.assert_question(command, &edited, &["Changed: 1 row (line 2)"]);
         importer.assert_new_count(&format!("{command} --append"), &edited, 1);
     }
@@ -518,6 +521,9 @@ async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() 
     importer.peer_index = 4;
     let expected = ["may have withheld 3 rows (line 3, line 5, line 6)"];
     importer.assert_question("a.csv --skip-equal-rows", &table, &expected);
+    let arguments = ["import", "-", "--skip-equal-rows"];
+    let mut command = importer.cluster.build_command(4, &arguments);
+    assert_failure(command.write_stdin(table.clone()), 1, expected[0]);
     // Leaves what an earlier release wrote, which includes the log of imports.
     for name in ["datasets-v2.json", "dataset-records-v2", "withheld-rows-v1"] {
         std::fs::remove_file(importer.cluster.get_data_directory(0).join(name))?;
