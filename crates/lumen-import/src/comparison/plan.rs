@@ -4,6 +4,7 @@
 
 use anyhow::Result;
 use itertools::Itertools;
+use lumen_client::data_directory::is_author_key_imported;
 use lumen_core::{IdPrefix, RecordId, Timestamp};
 use rayon::prelude::*;
 
@@ -179,7 +180,12 @@ impl Comparison<'_> {
         };
         let examples = missing_rows.iter().filter_map(describe_row);
         plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
-        plan.has_unknown_options = self.settings.get_stored_dataset().is_none()
+        // Stdin has no first import, and would ask about each row of `lumen put` on the only computer.
+        let is_first_import = match self.settings.dataset {
+            Some(_) => self.settings.get_stored_dataset().is_none(),
+            None => is_author_key_imported(&self.datasets.data_directory)?,
+        };
+        plan.has_unknown_options = is_first_import
             && !plan.unlogged_rows.is_empty()
             && self.find_earlier_version(&plan)?.is_none();
         plan.review = self.review_withheld_rows(&public_ids, &published.withdrawn_ids, &plan);
