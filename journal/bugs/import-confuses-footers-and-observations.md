@@ -12,5 +12,5 @@ One that is malformed, or that follows a blank line or a footer, is an observati
 
 **Tests.** `malformed_or_detached_observation_after_the_last_line_is_no_footer`, and four more footers in `changed_total_or_table_after_the_last_line_causes_no_question`.
 
-**Cost.** A footer that fits every column still asks when it changes, as `Species seen,3` does below a table of `species,count`. Taking every row below a total for a footer was rejected, because observations are appended there too.
+**Cost.** A footer that fits every column still asks when it changes, as `Species seen,3` does below a table of `species,count` (`known_issue_changed_footer_that_fits_every_column_causes_a_question`). Taking every row below a total for a footer was rejected, because observations are appended there too.
 An incomplete observation below a blank line counts as a row of another table.

@@ -493,3 +493,23 @@ fn known_issue_site_uuid_as_a_key_is_taken_for_one_observation() {
         [1, 0],
     );
 }
+
+#[test]
+#[should_panic(expected = "no longer has 1 row")]
+fn known_issue_changed_footer_that_fits_every_column_causes_a_question() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "species,count\nHeron,1\nTotal,1\nSpecies seen,1\n";
+    peer.assert_counts("a.csv --last-line 2", table, [1, 0]);
+    let table = "species,count\nHeron,1\nCoot,2\nTotal,3\nSpecies seen,2\n";
+    peer.assert_counts("a.csv --last-line 3", table, [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "withheld 1 row")]
+fn known_issue_unix_time_under_an_unknown_name_is_taken_for_a_serial_number() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "t,species,sensitive\n1746079200,Heron,\n1746082800,Eagle,yes\n";
+    peer.assert_counts("a.csv --key t --private-rows drop", table, [1, 0]);
+    let table = "t,species\n1746082800,Fox\n";
+    peer.assert_counts("b.csv --key t --dataset b", table, [1, 0]);
+}
