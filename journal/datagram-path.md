@@ -11,7 +11,7 @@ The standard error of a ratio is 2 to 3% when idle, and 4 to 6% under the design
 |---|--:|--:|---|
 | One thread for the tasks of a peer with one core, and an own pool for jobs | 0.96 | 0.92; 0.92 | Yes |
 | Fewer system calls, timers and allocations per datagram | 0.90 | 0.96; 0.95 | Yes |
-| Own encoder and decoder, first ring | 0.99 | 1.01; 0.88 | Yes |
+| Own encoder and decoder, first ring | 0.99 | 1.01; 0.88 | No |
 | The same, after other work had halved the idle cost | 1.00 | 0.93; 0.98 | |
 | No wake-up for a sent datagram or a past timeout | 0.99 | 1.00; 1.07 | Yes |
 | Huge pages for the code | 1.03 | 1.05; 1.13 | No |
@@ -29,7 +29,7 @@ The last four rows tested the guess that misses of the TLB dominate. They do not
 - **Timers.** The router's timer also follows a deadline that has moved back. The other periodic timers are on the shared ticks, so a pause is now recognized from 3 s instead of 2 s. On Linux, one read of a netlink socket replaces the listing of all interfaces every 2 s; the ring binds fixed addresses, so the table omits that gain.
 - **Exchanges.** A request has an entry in a map instead of a channel with 32 slots. A message of one fragment is not reassembled, and a handler gets its frame without reading it byte by byte.
 - **The encoding.** Postbag makes several calls per byte, one more per level of nesting, and two allocations per struct. A flat implementation of its format took encoding and decoding from 7.8% of the samples under load to 3.9%.
-  It costs 490 lines in place of a library, which is a close decision. A property test compares its bytes with Postbag's, because peer records are stored and signed in that format.
+  It was 462a6604, and is reverted: 490 lines that parse other peers' bytes would replace a library, for a gain within the noise of the table above.
 
 ## What remains
 

@@ -11,7 +11,6 @@ mod executor;
 mod framing;
 mod handshake_loss;
 mod memory_transport;
-mod message_format;
 mod nat;
 mod packet_network;
 mod pool;

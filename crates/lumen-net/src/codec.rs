@@ -1,29 +1,23 @@
 //! The encoding of every message between peers. `docs/protocol.md` has the rules for extending one.
 //!
 //! It is Postbag's slim format: a struct states its field count and length, so a reader skips
-//! trailing fields that it does not know, and gives missing ones their `#[serde(default)]`. That crate makes
-//! several calls per byte and allocates per struct, so it is only the tests' reference. See journal/datagram-path.md.
-
-mod decoder;
-mod encoder;
+//! trailing fields that it does not know, and gives missing ones their `#[serde(default)]`.
 
 use std::ops::Deref;
 
 use bytes::Bytes;
+use postbag::cfg::Slim;
 use serde::de::{DeserializeOwned, Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 use zstd::zstd_safe::get_frame_content_size;
 
-use self::decoder::Decoder;
-use self::encoder::Encoder;
 use crate::NetError;
 
 /// Counts the compatible additions to the current wire version. Each peer announces its revision in
 /// its peer record, and supports everything up to it.
 pub const WIRE_REVISION: u16 = 0;
 
-/// The format repeats this count of elements, because it also starts a sequence of unknown length.
-const ESCAPED_COUNT: usize = 125;
+const FORMAT: Slim = Slim::new().with_header(false);
 /// Saves most messages their reallocations.
 const INITIAL_MESSAGE_BYTES: usize = 256;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -31,16 +25,16 @@ const MAX_DECOMPRESSED_BYTES: u64 = 2 << 20;
 
 /// Encodes `message` for the wire.
 pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>, NetError> {
-    let mut encoder = Encoder(Vec::with_capacity(INITIAL_MESSAGE_BYTES));
-    (message.serialize(&mut encoder))
+    let mut bytes = Vec::with_capacity(INITIAL_MESSAGE_BYTES);
+    postbag::serialize(FORMAT, &mut bytes, message)
         .map_err(|error| NetError::Protocol(format!("cannot serialize the message: {error}")))?;
-    Ok(encoder.0)
+    Ok(bytes)
 }
 
 /// Decodes a message. Fails with `Unsupported` for a variant of `T` that this build does not know,
 /// and for the empty frame with which the remote side refuses a request.
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, NetError> {
-    T::deserialize(&mut Decoder::new(bytes)).map_err(|error| {
+    postbag::from_slice(FORMAT, bytes).map_err(|error| {
         if bytes.is_empty() || is_unknown_variant::<T>(bytes) {
             return NetError::Unsupported;
         }
@@ -51,7 +45,7 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, NetError> 
 fn is_unknown_variant<T: DeserializeOwned>(bytes: &[u8]) -> bool {
     let mut variant_count = usize::MAX;
     T::deserialize(VariantCounter(&mut variant_count)).ok();
-    u32::deserialize(&mut Decoder::new(bytes)).is_ok_and(|index| index as usize >= variant_count)
+    postbag::from_slice::<u32, _>(FORMAT, bytes).is_ok_and(|index| index as usize >= variant_count)
 }
 
 /// Learns the number of variants of an enum from its `Deserialize` implementation.
