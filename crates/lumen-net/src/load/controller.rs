@@ -330,7 +330,8 @@ impl LoadController {
     /// The longest of all delays.
     fn get_present_delay_seconds(&self) -> f64 {
         let service_delay = (self.service_times).get_queuing_delay(self.now, MAX_SAMPLE_AGE);
-        service_delay.max(self.get_queuing_delay()).as_secs_f64()
+        let delay = service_delay.max(self.get_queuing_delay());
+        delay.max(self.ring_backlog).as_secs_f64()
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
+use lumen_net::RetryClass;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -40,6 +41,8 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> JobProgress {
         }
         if !uncovered.is_empty() {
             failed_peers.push(peer.peer_id());
+            let load = repair.services.network.load();
+            load.wait_for_retry(RetryClass::Background, 1).await;
         }
         compared_ranges.extend(subtract_ranges(vec![range], uncovered));
     }

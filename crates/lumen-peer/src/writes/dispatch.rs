@@ -79,12 +79,8 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
         }
         unsaved.sort();
         if freshness == Freshness::Cached && is_online(writes) {
-            let class = match (unsaved.iter()).all(|it| writes.queue.lock().is_retried(&it.id)) {
-                true => RetryClass::Background,
-                false => RetryClass::Foreground,
-            };
-            let load = writes.services.network.load();
-            load.wait_for_retry(class, RETRY_REQUEST_COUNT).await;
+            let is_new = (unsaved.iter()).any(|it| !writes.queue.lock().is_retried(&it.id));
+            wait_for_retry(writes, is_new, RETRY_REQUEST_COUNT).await;
         }
     }
     writes.update_queue(|queue| {
@@ -93,6 +89,19 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
             .for_each(|record| queue.release_record(&record.id))
     });
     writes.retry_needed.notify_one();
+}
+
+/// Waits for the retry budget. A write that a client waits for, as `is_urgent` states, waits only briefly:
+/// its backoff bounds its retries, and otherwise new writes would be admitted in its place.
+pub(super) async fn wait_for_retry(writes: &Writes, is_urgent: bool, request_count: usize) {
+    let load = writes.services.network.load();
+    match is_urgent {
+        true => {
+            let waiting = load.wait_for_retry(RetryClass::Foreground, request_count);
+            let _ = timeout(TARGET_SAVE_LATENCY, waiting).await;
+        }
+        false => (load.wait_for_retry(RetryClass::Background, request_count)).await,
+    }
 }
 
 /// Returns the records that remain in flight: those that are neither saved nor parked.

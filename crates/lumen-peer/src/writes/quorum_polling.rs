@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RING_LENGTH};
-use lumen_net::{Backoff, Priority, RetryClass};
+use lumen_net::{Backoff, Priority};
 use lumen_quorum::{Rule, Voter, VoterHistory};
 use lumen_store::Store;
 use tokio::time::{sleep, timeout};
 
 use super::Writes;
+use super::dispatch::wait_for_retry;
 use super::grouping::{HolderGroup, OutgoingRecord, group_by_holders};
 use super::message::list_ballot_ranges;
 use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
@@ -126,17 +127,13 @@ async fn select_ids_with_quorum(
     if ids.is_empty() {
         return ids;
     }
-    let class = match ids.iter().any(|id| writes.queue.lock().is_awaited(id)) {
-        true => RetryClass::Foreground,
-        false => RetryClass::Background,
-    };
-    let load = writes.services.network.load();
+    let is_awaited = ids.iter().any(|id| writes.queue.lock().is_awaited(id));
     // In an overload, the quorum is late and not missing, and the probes cost as much as the attempt.
-    if load.is_overloaded() {
-        load.wait_for_retry(class, 1).await;
+    if writes.services.network.load().is_overloaded() {
+        wait_for_retry(writes, is_awaited, 1).await;
         return ids;
     }
-    load.wait_for_retry(class, POLL_REQUEST_COUNT).await;
+    wait_for_retry(writes, is_awaited, POLL_REQUEST_COUNT).await;
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
         Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)
