@@ -37,6 +37,10 @@ const MAX_SERVICE_TIME: Duration = Duration::from_millis(500);
 const SERVICE_TIME_PER_BYTE: Duration = Duration::from_micros(1);
 /// After a backlog has slowed requests down, one that gets no token is refused for this long.
 const SHEDDING_DURATION: Duration = Duration::from_secs(10);
+/// A request needs no tokens only if no backlog has slowed requests for this long per record, up to
+/// [`MAX_QUIET_TIME`]. Otherwise a large one would pass in a short gap of an overload.
+const QUIET_TIME_PER_RECORD: Duration = Duration::from_millis(50);
+const MAX_QUIET_TIME: Duration = Duration::from_secs(4);
 /// Under a backlog, a request that has ended in time admits the next after this pause, divided by that
 /// one's cost. So a client that sends one request at a time is slowed, and not refused.
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(5);
@@ -129,7 +133,8 @@ pub(super) struct LoadController {
     saved_record_count: f64,
     /// The end and the cost of the latest request, if it ended in time.
     timely_request: Option<(Instant, usize)>,
-    shedding_until: Instant,
+    /// When a backlog last slowed requests down.
+    slowed_at: Option<Instant>,
 }
 
 impl LoadController {
@@ -148,7 +153,7 @@ impl LoadController {
             listing_peak_seconds: 0.0,
             saved_record_count: 0.0,
             timely_request: None,
-            shedding_until: now,
+            slowed_at: None,
         }
     }
 
@@ -166,7 +171,7 @@ impl LoadController {
         }
         self.saved_record_count *= decay;
         if self.get_speed(Priority::Request) < 1.0 {
-            self.shedding_until = now + SHEDDING_DURATION;
+            self.slowed_at = Some(now);
         }
         for priority in Priority::ALL {
             let (speed, rate) = (self.get_speed(priority), self.get_token_rate(priority));
@@ -225,10 +230,10 @@ impl LoadController {
         self.round_trips.get_queuing_delay(self.now, Duration::MAX)
     }
 
-    /// Takes `cost` tokens, or returns the time until it may. At full speed one token suffices, and the
-    /// rest is a debt.
+    /// Takes `cost` tokens, or returns the time until it may. Without a recent backlog one token
+    /// suffices, and the rest is a debt.
     pub fn try_start_work(&mut self, priority: Priority, cost: usize) -> Result<(), Duration> {
-        let required_count = match self.get_speed(priority) < 1.0 {
+        let required_count = match self.has_recent_backlog(cost) {
             true => cost as f64,
             false => 1.0,
         };
@@ -256,7 +261,7 @@ impl LoadController {
             && match priority {
                 Priority::Write => true,
                 Priority::Request => {
-                    self.get_speed(priority) == 1.0
+                    !self.has_recent_backlog(cost)
                         || self.timely_request.is_some_and(follows_timely_request)
                 }
                 _ => false,
@@ -288,10 +293,19 @@ impl LoadController {
         let rate = (self.saved_record_count / DECAY_SECONDS).max(min_rate);
         let is_queue_full = unsaved_count as f64 / rate > max_seconds
             && self.peak_seconds > MAX_NORMAL_BACKLOG.as_secs_f64();
-        match is_queue_full || !has_permit && self.now < self.shedding_until {
+        match is_queue_full || !has_permit && self.was_slowed_within(SHEDDING_DURATION) {
             true => Err(OVERLOAD_PAUSE),
             false => Ok(()),
         }
+    }
+
+    fn has_recent_backlog(&self, cost: usize) -> bool {
+        let quiet_time = QUIET_TIME_PER_RECORD.mul_f64(cost.saturating_sub(1) as f64);
+        self.was_slowed_within(quiet_time.min(MAX_QUIET_TIME))
+    }
+
+    fn was_slowed_within(&self, duration: Duration) -> bool {
+        (self.slowed_at).is_some_and(|time| self.now - time <= duration)
     }
 
     fn get_token_rate(&self, priority: Priority) -> f64 {

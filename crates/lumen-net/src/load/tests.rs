@@ -51,7 +51,7 @@ async fn batch_waits_for_the_end_of_a_backlog_and_is_refused_if_that_lasts() {
         }
     };
     for (seconds, is_admission_expected) in [(1, true), (10, false)] {
-        let (started_at, admission) = (Instant::now(), load.admit_request(100, MAX_WAIT, || 0));
+        let (started_at, admission) = (Instant::now(), load.admit_request(10, MAX_WAIT, || 0));
         let ((), admission) = tokio::join!(biased; report_backlog(&load, seconds), admission);
         assert_eq!(admission.is_ok(), is_admission_expected);
         assert!(started_at.elapsed() >= Duration::from_secs(2));

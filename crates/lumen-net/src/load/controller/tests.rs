@@ -156,6 +156,14 @@ fn idle_author_starts_no_batch_in_an_overload() {
 }
 
 #[test]
+fn short_gap_of_an_overload_admits_only_a_small_batch() {
+    let mut controller = create_controller(0, 300);
+    (0..10).for_each(|_| advance_step(&mut controller, 0, 0));
+    assert!(controller.try_start_work(Priority::Request, 100).is_err());
+    assert_eq!(controller.try_start_work(Priority::Request, 10), Ok(()));
+}
+
+#[test]
 fn batches_continue_in_an_overload_while_they_end_in_time() {
     let mut controller = create_controller(0, 0);
     for duration in [ROUND_TRIP, ROUND_TRIP, ROUND_TRIP, Duration::from_secs(5)] {
