@@ -10,7 +10,7 @@ Caches are cold when many peers share a core, so one pass over a view of 93 take
 
 | Work | Share | Now |
 |---|--:|---|
-| Listing the absent contacts, every 2 s | 9.7% | After a change, and every 60 s |
+| Listing the absent contacts, every 2 s | 9.7% | After a change, at most every 6 s, and every 60 s |
 | Selecting links and expiring members, every 2 s | 4.9% | After a change, while a link is silent or a member has failed, and every 25 s |
 | Sorting all clocks of the view, for each response | 2.5% | Only if the sample differs by 0.5 s |
 | The digest, for each heartbeat and response | 1.2% | Cached until the view changes |

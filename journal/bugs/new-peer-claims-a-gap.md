@@ -8,4 +8,4 @@
 
 **Test.** `new_peer_keeps_the_contacts_of_a_referral_and_claims_no_gap`.
 
-**Cost.** A new peer whose position lies in a real gap waits until the members have closed it.
+**Cost.** A new peer whose position lies in a real gap waits until the members have closed it. The claim had also hidden [a dead end of searches](referral-names-only-offline-routes.md).

@@ -183,7 +183,7 @@ async fn search_range(
             search.add_candidate(address);
         }
         // The queue of a contact with more joins than it can serve is always full.
-        if failure_count > 0 {
+        if failure_count > 0 && membership.network.get_recent_peers().is_empty() {
             search.query_timeout += MAX_PACKET_AGE;
         }
     }

@@ -30,6 +30,8 @@ const MAX_UNSCALED_RANGE_COUNT: u64 = 4;
 const MAX_UNLISTED_INTERVAL: Duration = REFRESH_INTERVAL.saturating_mul(8);
 /// Covers the longest lists of contacts within 2 minutes, with about 200 B/s.
 const PROBES_PER_TICK: usize = 4;
+/// Listing the contacts costs more than the rest of a tick, and under churn they change in most ticks.
+const MIN_CONTACTS_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(3);
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 
 /// A contact that is not online in the view.
@@ -68,8 +70,9 @@ pub(super) struct ProbeScheduler {
     next_tick_at: Option<Instant>,
     /// Whether the next tick pings every unlisted contact, beyond the rate limit.
     pub is_burst_requested: bool,
-    /// When [`Self::set_contacts`] is due although the view has not changed; `None` if it has.
-    contacts_expire_at: Option<Instant>,
+    /// When [`Self::set_contacts`] last got the usual list, and whether that may have changed since.
+    contacts_set_at: Option<Instant>,
+    have_contacts_changed: bool,
     /// Whether the contacts from before the discovery have their schedules. Later ones come from the own ring.
     pub has_initial_contacts: bool,
     /// No schedule is due before this.
@@ -92,11 +95,18 @@ impl ProbeScheduler {
     }
 
     pub fn invalidate_contacts(&mut self) {
-        self.contacts_expire_at = None;
+        self.have_contacts_changed = true;
     }
 
     pub fn needs_contacts(&self, now: Instant) -> bool {
-        self.is_burst_requested || self.contacts_expire_at.is_none_or(|time| now >= time)
+        let interval = match self.have_contacts_changed {
+            true => MIN_CONTACTS_INTERVAL,
+            false => REFRESH_INTERVAL,
+        };
+        self.is_burst_requested
+            || self
+                .contacts_set_at
+                .is_none_or(|time| now - time >= interval)
     }
 
     /// Replaces the absent contacts.
@@ -109,7 +119,8 @@ impl ProbeScheduler {
         rng: &mut impl Rng,
     ) {
         // The list of a burst is longer than the usual one.
-        self.contacts_expire_at = (!self.is_burst_requested).then(|| now + REFRESH_INTERVAL);
+        self.contacts_set_at = (!self.is_burst_requested).then_some(now);
+        self.have_contacts_changed = false;
         self.next_due_at = None;
         let listed_delay_factor = match std::mem::replace(&mut self.has_initial_contacts, true) {
             true => CONFIRMED_INTERVAL_FACTOR,

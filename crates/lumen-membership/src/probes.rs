@@ -69,9 +69,10 @@ fn select_probes(membership: &Membership, state: &mut MembershipState) -> Vec<Li
             let recent_ids = membership.network.get_recent_peers();
             membership.environment.with_rng(|rng| {
                 let length = known_range.length();
-                if state.probes.needs_contacts(now)
-                    || recent_ids.iter().any(|id| state.is_unlisted(*id))
-                {
+                if recent_ids.iter().any(|id| state.is_unlisted(*id)) {
+                    state.probes.invalidate_contacts();
+                }
+                if state.probes.needs_contacts(now) {
                     let contacts = list_absent_contacts(state, recent_ids);
                     let neighbor_count = count_neighbors(state);
                     (state.probes).set_contacts(contacts, length, neighbor_count, now, rng);

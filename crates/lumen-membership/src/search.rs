@@ -348,9 +348,10 @@ impl<'a> Search<'a> {
                 // With these routes, the next search does not depend on the same referrer.
                 if !response.known_range.is_empty() && !self.stops_at_neighbor {
                     self.membership.update_state(|state| {
-                        // Unlike a route, a stored contact outlasts a timeout.
+                        // Unlike a route, a stored contact outlasts a timeout. Offline ones would use up the queries.
                         if state.contacts.is_first_join_pending() {
-                            state.store_public_contacts(contacts.clone());
+                            let online = contacts.iter().filter(|it| it.age_seconds == 0);
+                            state.store_public_contacts(online.cloned().collect());
                         }
                         contacts
                             .iter()

@@ -11,6 +11,7 @@ use super::message::{
 use super::record::Fingerprint;
 use super::routing::{
     MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, RoutingEntry, get_ring_distance, select_spread,
+    take_ends,
 };
 use super::state::{EntrySource, MembershipState};
 use super::view::Member;
@@ -18,6 +19,7 @@ use crate::message::MAX_NEAREST_CONTACTS;
 
 /// The same for the holders that a peer near the target names, which are all dialed.
 const MAX_NAMED_HOLDERS: usize = 6;
+const REFERRAL_NEIGHBOR_COUNT: usize = 2;
 const NEAREST_DELEGATE_COUNT: usize = 2;
 const PUBLIC_DELEGATE_COUNT: usize = 3;
 /// The range of a holders reply extends this fraction of the known range to each side of the
@@ -186,6 +188,24 @@ fn should_delegate_query(state: &mut MembershipState, query: PeerQuery) -> bool 
     }
 }
 
+/// The routes nearest to `target`, and the nearest neighbors. After many departures, all those routes can
+/// be offline. The neighbors are not, and their tables have other routes.
+fn list_next_hops(state: &MembershipState, target: Address) -> Vec<RoutingEntry<&PeerAddress>> {
+    let route_count = MAX_REFERRAL_CONTACTS - REFERRAL_NEIGHBOR_COUNT;
+    let mut routes = state.list_nearest_routes(target, route_count, |_| true);
+    let (members, _) = state.split_routes(target);
+    let members = members.filter(|it| routes.iter().all(|route| route.position != it.position));
+    let mut neighbors = take_ends(members, MAX_REFERRAL_CONTACTS);
+    neighbors.sort_by_key(|it| {
+        (
+            it.public_uptime_seconds.is_none(),
+            get_ring_distance(it.position, target),
+        )
+    });
+    routes.extend(neighbors.into_iter().take(REFERRAL_NEIGHBOR_COUNT));
+    routes
+}
+
 /// The peers that send the view of `target` under any load, and a few that need no introducer. The
 /// referral then has under 1 kB, which an upload limit admits at once.
 fn list_delegates(state: &MembershipState, target: Address) -> Vec<RoutingEntry<&PeerAddress>> {
@@ -202,8 +222,7 @@ fn list_delegates(state: &MembershipState, target: Address) -> Vec<RoutingEntry<
 fn answer_query(state: &mut MembershipState, query: PeerQuery) -> MembershipReply {
     let known_range = state.view.known_range();
     if !known_range.contains(query.target) {
-        let routes = state.list_nearest_routes(query.target, MAX_REFERRAL_CONTACTS, |_| true);
-        return create_referral(state, routes);
+        return create_referral(state, list_next_hops(state, query.target));
     }
     if should_delegate_query(state, query) {
         return create_referral(state, list_delegates(state, query.target));

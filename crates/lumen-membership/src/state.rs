@@ -627,7 +627,7 @@ impl MembershipState {
     }
 
     /// The online members, and the routing table outside the known range, each clockwise from `start`.
-    fn split_routes(
+    pub fn split_routes(
         &self,
         start: Address,
     ) -> (

@@ -12,7 +12,7 @@ use crate::view::Liveness;
 
 impl Membership {
     /// A ticket of under 300 characters. It lists this peer, unless that is behind NAT and public
-    /// peers are known, and online public peers with a long uptime, the first of them a neighbor; or else any other contacts.
+    /// peers are known, and online public peers with a long uptime, the first of them a neighbor, and after many departures all of them; or else any other contacts.
     pub fn create_ticket(&self) -> Ticket {
         let own_address = truncate_address(self.network.transport().get_local_address());
         self.update_state(|state| {
@@ -25,13 +25,26 @@ impl Membership {
                 });
             });
             // Nothing monitors the routes outside the view, so all of them may be offline.
-            let neighbor_index = routes.iter().position(|route| {
-                let member = state.view.get_member(route.address.peer_id);
-                member.is_some_and(|it| it.liveness == Liveness::Alive)
-            });
-            if let Some(index) = neighbor_index {
-                routes[..=index].rotate_right(1);
+            let mut neighbors = Vec::from_iter(routes.iter().filter_map(|route| {
+                (state.view.get_member(route.address.peer_id))
+                    .filter(|it| it.liveness == Liveness::Alive)
+            }));
+            // A peer that leaves or stops has an empty `target_range`.
+            neighbors.sort_by_key(|it| it.signed.record.target_range.is_empty());
+            // If a fifth of the view has recently gone offline, so have many routes.
+            let offline_members = state
+                .view
+                .iter()
+                .filter(|it| it.liveness == Liveness::Offline);
+            if 4 * offline_members.count() < neighbors.len() {
+                neighbors.truncate(1);
             }
+            routes.sort_by_cached_key(|route| {
+                (neighbors
+                    .iter()
+                    .position(|it| it.position == route.position))
+                .unwrap_or(usize::MAX)
+            });
             let mut others = Vec::from_iter(routes.iter().map(|route| route.address.clone()));
             others.extend(
                 state

@@ -462,16 +462,17 @@ impl HeartbeatLinks {
         now: Instant,
     ) -> bool {
         self.links.get(&peer_id).is_some_and(|link| {
-            let is_link_overloaded = link.was_busy
-                || is_dropping
-                || arrived_at > link.unanswered_since
-                || self.answered_heartbeat_at <= link.unanswered_since;
-            let queuing_delay = match is_link_overloaded {
-                true => link.max_queuing_delay,
-                false => SLOW_ROUND_TRIP,
+            let is_link_overloaded =
+                link.was_busy || is_dropping || arrived_at > link.unanswered_since;
+            let is_path_verified = self.answered_heartbeat_at > link.unanswered_since;
+            let queuing_delay = match (is_link_overloaded, link.max_queuing_delay > SLOW_ROUND_TRIP)
+            {
+                (true, _) => link.max_queuing_delay.max(SLOW_ROUND_TRIP * 3 / 2),
+                (false, true) if is_path_verified => SLOW_ROUND_TRIP,
+                (false, true) => link.max_queuing_delay,
+                (false, false) => return false,
             };
-            link.max_queuing_delay > SLOW_ROUND_TRIP
-                && !link.is_unanswered_for(OVERLOAD_SILENCE_FACTOR * queuing_delay, now)
+            !link.is_unanswered_for(OVERLOAD_SILENCE_FACTOR * queuing_delay, now)
         })
     }
 
@@ -538,6 +539,14 @@ mod tests {
         }
         links.record_answer(link_id, start, true);
         assert!(links.is_silence_expected(link_id, None, false, get_time(63)));
+        // The queuing delay does not show a backlog of only a few peers.
+        links.record_response(link_id, AddressRange::FULL, start);
+        links.finish_heartbeat(link_id);
+        links.request_probe(link_id, get_time(10));
+        links.start_heartbeats(get_time(10));
+        let are_expected =
+            [33, 34].map(|it| links.is_silence_expected(link_id, None, false, get_time(it)));
+        assert_eq!(are_expected, [true, false]);
     }
 
     #[test]

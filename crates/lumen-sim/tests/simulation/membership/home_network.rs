@@ -6,7 +6,7 @@ use std::time::Duration;
 use lumen_sim::scale::{MembershipPeer, MembershipRing, ReturnOptions, measure_returns};
 use lumen_sim::{Direction, HostKind, Simulation};
 
-use super::{REPLICATION, get_epoch, run_test, sleep_seconds};
+use super::{REPLICATION, create_ring, get_epoch, run_test, sleep_seconds};
 
 async fn create_home_ring(simulation: &Simulation, peer_count: usize) -> MembershipRing {
     let mut ring = MembershipRing::new(simulation, REPLICATION);
@@ -313,6 +313,24 @@ fn ticket_has_an_online_contact_after_the_oldest_peers_have_left() {
             let ticket = peer.membership.create_ticket();
             let is_online = |peer_id| online_peers.iter().any(|it| it.peer_id() == peer_id);
             assert!(ticket.contacts.iter().any(|it| is_online(it.peer_id)));
+        }
+    });
+}
+
+#[test]
+fn ticket_lists_only_online_peers_after_many_departures() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 300).await;
+        for peer in ring.peers.iter().step_by(2) {
+            peer.membership.announce_departure().await;
+            peer.process.kill();
+        }
+        sleep_seconds(30).await;
+        let peers = ring.list_online_peers();
+        for peer in &peers {
+            for contact in peer.membership.create_ticket().contacts {
+                assert!(peers.iter().any(|it| it.peer_id() == contact.peer_id));
+            }
         }
     });
 }

@@ -101,3 +101,29 @@ fn lookups_share_a_result_until_a_holder_is_unreachable() {
         assert!(!Arc::ptr_eq(&find(Freshness::Cached).await, &fresh));
     });
 }
+
+#[test]
+fn new_peers_join_although_most_routes_of_their_contact_have_departed() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 400).await;
+        let contact = ring.peers[0].membership.clone();
+        // The contact keeps its neighbors, so nothing renews its routes.
+        let known_range = contact.get_neighborhood().known_range;
+        let departing = (ring.peers.iter().enumerate()).filter(|(index, peer)| {
+            *index < 340 && !known_range.contains(peer.peer_id().position())
+        });
+        for (_, peer) in departing {
+            peer.membership.announce_departure().await;
+            peer.process.kill();
+        }
+        sleep_seconds(5).await;
+        let mut ticket = contact.create_ticket();
+        ticket.contacts.truncate(1);
+        ring.ticket = Some(ticket);
+        ring.add_peers(40, Duration::from_secs(1)).await;
+        let durations =
+            join_all(ring.peers[400..].iter().map(|peer| peer.wait_until_known())).await;
+        let max_duration = durations.into_iter().max().unwrap();
+        assert!(max_duration < Duration::from_secs(10), "{max_duration:?}");
+    });
+}
