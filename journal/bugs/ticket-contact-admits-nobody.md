@@ -10,15 +10,15 @@
 
 **Fix.**
 
-- `ResponseLoad` admits no view while a response is unsent, nor for 10 backlogs after the previous one. Referring under any backlog, as in the real runs below, would have cost a single returning peer a round trip on every busy machine. The two peers nearest to the target send theirs under any load, one at a time. Behind an upload limit, look-ups are referred too, and samples declined.
+- `ResponseLoad` admits no view while a response is unsent, nor for 10 backlogs after the previous one. Referring under any backlog, as in the first real runs below, would have cost a single returning peer a round trip on every busy machine. The two peers nearest to the target send theirs under any load, one at a time. Behind an upload limit, look-ups are referred too, and samples declined.
 - That referral names the 2 nearest and 3 public peers. It has under 1 kB, one grant of the limit, and waits for at most 2 s.
-- Membership's requests are not refused for a backlog. A joiner's retries wait 8 s, and it stores the public contacts of each referral.
+- Membership's requests are not refused for a backlog. A joiner's retries wait 8 s, and it stores the online public contacts of each referral.
 - A view is encoded once, or twice if its uncompressed size exceeds an exchange.
 
 | One run each | Before | With the transport's bounds | And these changes |
 |---|---|---|---|
-| Real: 300 joiners, 0.7% of a core | 24 to 56 joined | Not run | All in 182 s. At a pace of 1.5 per second, they take 210 s. |
-| Real: 250 joiners, 20 kB/s | About 10 joined | Not run | All in 146 s, before look-ups and samples were passed on |
+| Real: 300 joiners, 0.7% of a core | 24 to 56 joined | Not run | All in 182 s; 158 s with the final rules for views. At a pace of 1.5 per second, they take 210 s. |
+| Real: 250 joiners, 20 kB/s | About 10 joined | Not run | All in 146 s; 130 s with the final rules |
 | Simulated: 150 joiners, 20 kB/s; the last after the last start | | 41 to 49 s (3 seeds) | 25 to 27 s (5 seeds) |
 
 My first version gave referrals 1 s and still served everything else. That took 30 to 35 s in 4 of 7 seeds: samples and look-ups, which may wait longer, displaced the referrals.
