@@ -10,6 +10,9 @@ use super::view::{Member, View};
 const MACHINES_BEYOND_SLICE: usize = 4;
 /// The machines kept beyond the required ones, so that ordinary churn rarely needs a look-up.
 const SPARE_MACHINES: usize = 8;
+/// A side needs no further machines once it has this multiple of the peers up to its `replication`-th machine.
+/// That is beyond all voters. A ring with barely 2 x `replication` machines, or fewer, would need hundreds of peers.
+const REPLICATION_RANK_FACTOR: usize = 3;
 /// A side with this many peers is sufficient, however few machines they run on, if it spans the own
 /// slice. Twice as many always are.
 pub const MAX_REQUIRED_PEERS: usize = 256;
@@ -76,6 +79,7 @@ fn find_sufficient_extent(
     let slice_extent = side.get_extent(own.position, own.slice_range);
     let mut machines = BTreeSet::new();
     let mut machines_beyond_slice = BTreeSet::new();
+    let mut replication_rank = None;
     let members = side.list_members(own.position, view);
     for (index, member) in members
         .iter()
@@ -89,7 +93,13 @@ fn find_sufficient_extent(
                 machines_beyond_slice.insert(member.machine);
             }
         }
-        let has_enough_machines = machines.len() >= 2 * usize::from(replication) + spare_count
+        if machines.len() >= usize::from(replication) {
+            replication_rank.get_or_insert(index + 1);
+        }
+        let has_enough_peers = replication_rank
+            .is_some_and(|rank| index + 1 >= REPLICATION_RANK_FACTOR * (rank + spare_count));
+        let has_enough_machines = (has_enough_peers
+            || machines.len() >= 2 * usize::from(replication) + spare_count)
             && machines_beyond_slice.len() >= MACHINES_BEYOND_SLICE + spare_count;
         let max_peer_count = MAX_REQUIRED_PEERS * if distance > slice_extent { 1 } else { 2 };
         if has_enough_machines || index + 1 >= max_peer_count + spare_count {

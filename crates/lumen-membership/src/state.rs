@@ -681,9 +681,9 @@ pub struct Neighborhood {
     /// false while contacts are stored but none answers. True for a peer that never had a contact.
     pub is_known: bool,
     /// Every online peer positioned in this range is in `neighbors`. It extends at least
-    /// 2 x `replication` machines to each side, and several machines past the end of the own
-    /// advertised slice. It is the whole ring in a small network. After failures or a growth of the
-    /// slice it can be shorter for the duration of a look-up.
+    /// 2 x `replication` machines to each side, or 3 times as many peers as `replication` machines take,
+    /// and several machines past the end of the own advertised slice. It is the whole ring in a small
+    /// network. After failures or a growth of the slice it can be shorter for the duration of a look-up.
     pub known_range: AddressRange,
     /// The online peers in `known_range` and all others whose slices overlap that range,
     /// clockwise from the own position. Excludes this peer.

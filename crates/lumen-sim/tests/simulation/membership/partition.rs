@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use lumen_sim::Direction;
-use lumen_sim::scale::{MembershipPeer, wait_until_exact};
+use lumen_sim::scale::{MembershipPeer, MembershipRing, wait_until_exact};
 
-use super::{create_ring, get_epoch, run_test, sleep_seconds};
+use super::{REPLICATION, create_ring, get_epoch, run_test, sleep_seconds};
 
 const MERGE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -44,6 +44,29 @@ fn rings_merge_after_an_uneven_one_way_partition() {
 #[test]
 fn rings_merge_after_a_partition_longer_than_every_timeout() {
     check_partition(24, 10, Direction::Incoming, 2 * 3600);
+}
+
+/// Each side has one machine less than the 2 x `REPLICATION` that usually end a known range.
+#[test]
+fn partition_of_few_machines_keeps_the_views_small() {
+    run_test(async |simulation| {
+        let machines = [(); 4 * REPLICATION as usize].map(|()| simulation.allocate_machine());
+        let mut ring = MembershipRing::new(&simulation, REPLICATION);
+        for index in 0..300 {
+            ring.add_peer(machines[index % machines.len()]).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        ring.wait_until_exact(MERGE_TIMEOUT).await;
+        let cut_machines = &machines[..machines.len() / 2];
+        (simulation.network()).partition_machines(cut_machines.iter().copied(), Direction::Both);
+        sleep_seconds(60).await;
+        let mut peers = ring.list_online_peers();
+        peers.retain(|peer| cut_machines.contains(&peer.setup.machine));
+        wait_until_exact(&peers, MERGE_TIMEOUT).await;
+        let view_sizes = (peers.iter()).map(|it| it.membership.get_neighborhood().neighbors.len());
+        let mean_size = view_sizes.sum::<usize>() / peers.len();
+        assert!(mean_size < 100, "a view has {mean_size} of 150 peers");
+    });
 }
 
 #[test]
