@@ -38,24 +38,14 @@ pub fn limit_allocator_arenas() {
     }
 }
 
-/// Builds the runtime of a command, whose tasks may call `block_in_place`.
+/// Builds the runtime that runs tasks. It is multi-threaded even for one core, because imports and
+/// withdrawals call `block_in_place`, also inside a peer.
 pub fn build_runtime(core_count: usize) -> io::Result<Runtime> {
-    finish_runtime(Builder::new_multi_thread().worker_threads(core_count.min(MAX_TASK_THREADS)))
-}
-
-/// Builds the runtime of a peer. With one core, the calling thread runs all tasks: that scheduler
-/// needs no system call for a new timer, and no second thread to accept an API connection.
-pub fn build_peer_runtime(core_count: usize) -> io::Result<Runtime> {
-    match core_count {
-        1 => finish_runtime(&mut Builder::new_current_thread()),
-        _ => build_runtime(core_count),
-    }
-}
-
-fn finish_runtime(builder: &mut Builder) -> io::Result<Runtime> {
     let origin = Some(tokio::time::Instant::now());
     set_tick_origin(origin);
-    (builder.on_thread_start(move || set_tick_origin(origin)))
+    Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_TASK_THREADS))
+        .on_thread_start(move || set_tick_origin(origin))
         .enable_all()
         .build()
 }

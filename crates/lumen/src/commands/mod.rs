@@ -43,7 +43,7 @@ use tracing_subscriber::prelude::*;
 
 use self::context::{Context, Outcome};
 use crate::client::ClientError;
-use crate::runtime::{build_peer_runtime, build_runtime, get_core_count, limit_allocator_arenas};
+use crate::runtime::{build_runtime, get_core_count, limit_allocator_arenas};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 /// Further lines are dropped while stderr blocks.
@@ -198,15 +198,15 @@ fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     if command_line.command.writes_to_data_directory() {
         crate::data_directory::check_directory_owner(&command_line.context.get_data_directory()?)?;
     }
-    let runtime = if let Command::Run(arguments) = &mut command_line.command {
+    let mut core_count = get_core_count();
+    if let Command::Run(arguments) = &mut command_line.command {
         arguments.move_secrets_to_environment()?;
         let directory = command_line.context.get_data_directory()?;
         *arguments = std::mem::take(arguments).merge_config_file(&directory)?;
+        core_count = arguments.get_core_count();
         limit_allocator_arenas();
-        build_peer_runtime(arguments.get_core_count())?
-    } else {
-        build_runtime(get_core_count())?
-    };
+    }
+    let runtime = build_runtime(core_count)?;
     let result = runtime.block_on(command_line.command.dispatch(&command_line.context));
     runtime.shutdown_background();
     result
