@@ -13,6 +13,6 @@ The simulator shows this; the 17 peers themselves were not traced. By arithmetic
 
 With 400 simulated peers, of which about 300 depart, the last of 40 new peers joined after 25 s, 44 s and not within 5 minutes (3 seeds). It now takes 2.2 s (the last of those seeds).
 
-**Tests.** `new_peers_join_although_most_routes_of_their_contact_have_departed` and `ticket_lists_only_online_peers_after_many_departures`.
+**Tests.** `new_peers_join_although_most_routes_of_their_contact_have_departed`. The rule for tickets is a precaution that no test needs: `ticket_lists_only_online_peers_after_many_departures` also passes without it.
 
 **Cost.** A ticket from such a time has contacts with shorter uptimes.
