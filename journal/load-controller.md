@@ -80,6 +80,8 @@ forwarders, before any look-up. Filling those datagrams needs one distributor pe
 
 ## The design at 47e6cf01
 
+[Admission by reported backlog](admission-by-backlog.md) has replaced its write delay and its admission.
+
 ### Invariants
 
 - Heartbeats, reads of single records and the requests of other peers never wait for it.
