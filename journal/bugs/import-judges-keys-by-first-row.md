@@ -11,3 +11,5 @@
 **Test.** `serial_number_identifies_a_row_whatever_the_other_keys_are`.
 
 **Cost.** A file that mixes row numbers with serial numbers can cause a needless question. The check shares the pass that hashes the rows; its time was not measured.
+
+That cost was understated, and the rule was [replaced](import-makes-all-keys-global.md).

@@ -10,4 +10,6 @@
 
 **Test.** `time_as_a_key_identifies_no_row_of_another_file`.
 
-**Cost.** Unix times under a name such as `t` still cause the question: `known_issue_unix_time_under_an_unknown_name_is_taken_for_a_serial_number`.
+**Cost.** Unix times under a name such as `t` still cause the question: `known_issue_unix_time_is_taken_for_a_serial_number`.
+
+The rule about column names was [deleted later](import-key-under-time-name-leaks.md).

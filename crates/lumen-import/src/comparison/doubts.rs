@@ -134,7 +134,7 @@ impl Comparison<'_> {
             return None;
         };
         let message = format!(
-            "--replace would withdraw {}, but {cause}. To keep their rows public, show each of those tables and pass --table for it",
+            "--replace would withdraw {}, but {cause}. To keep their rows public, move them to a table that is read. For a visible sheet or a JSON array of objects, another --table suffices",
             format_count(plan.withdrawals.len(), "record")
         );
         let label = "Withdraw every row that the selected tables lack";

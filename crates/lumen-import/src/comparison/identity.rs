@@ -18,10 +18,21 @@ const MIN_SERIAL_DIGIT_COUNT: usize = 7;
 /// list of nests has one row for each.
 const RECURRING_ENTITY_WORDS: &str = "station trap device sensor camera logger recorder observer \
     taxon species";
-/// Only the column's name tells a Unix time from a serial number.
-const TIME_WORDS: &str = "time timestamp datetime date epoch unix* utc ts seconds millis* tijd* datum \
-    *zeit zeitstempel heure horodatage hora fecha";
 const IDENTIFIER_WORDS: &str = "id uuid guid uri url lsid key code number nr serial";
+
+/// In ascending order of the evidence that an equal key in another file names the same observation.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyKind {
+    /// Recurs in unrelated files, as a row number does.
+    #[default]
+    Short,
+    /// A long number that starts with a valid date. It counts as a serial number only beside one.
+    DatePrefix,
+    /// It may also be a Unix time, so it causes a question about a withheld row, but alone matches no record.
+    SerialNumber,
+    /// A UUID or a URI.
+    Global,
+}
 
 /// Ignores the column order, the case and punctuation of names, blank cells, and whitespace around values.
 #[derive(Clone, Copy, Default)]
@@ -31,6 +42,8 @@ pub struct RowIdentity {
     pub history_digest: u64,
     /// The hash of the values in the key columns; `None` if all are blank.
     pub key: Option<u64>,
+    /// The highest kind among those values.
+    pub key_kind: KeyKind,
     /// What the column of `--source` adds to the digest, or 0.
     pub source: u64,
 }
@@ -53,6 +66,7 @@ impl RowIdentity {
                 let hash = hash_nested_value(name_hash, text, 0);
                 if key_columns.contains(&column.key) {
                     row.key = Some(row.key.unwrap_or(0).wrapping_add(hash));
+                    row.key_kind = row.key_kind.max(classify_key(text));
                 }
                 if *name == SOURCE_COLUMN {
                     row.source = hash;
@@ -105,40 +119,34 @@ pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     names.map(hash_column_name).collect()
 }
 
-/// Those of the key columns `names` in which a unique identifier does not recur in an unrelated file.
-pub fn select_identifier_columns(mut names: Vec<&str>) -> Vec<&str> {
-    let is_recurring = |name| {
-        has_listed_word(RECURRING_ENTITY_WORDS, name)
-            && has_only_listed_words(
-                &format!("{RECURRING_ENTITY_WORDS} {IDENTIFIER_WORDS}"),
-                name,
-            )
-    };
-    let names_observation = !names.iter().all(|name| is_recurring(name));
-    let is_time =
-        |name| has_listed_word(TIME_WORDS, name) && !has_listed_word(IDENTIFIER_WORDS, name);
-    names.retain(|name| names_observation && !is_time(name));
-    names
+/// Whether the key column `name` identifies something that recurs in unrelated files, such as a station.
+pub fn is_recurring_entity(name: &str) -> bool {
+    has_listed_word(RECURRING_ENTITY_WORDS, name)
+        && has_only_listed_words(
+            &format!("{RECURRING_ENTITY_WORDS} {IDENTIFIER_WORDS}"),
+            name,
+        )
 }
 
-/// Whether `text` is a UUID or a URI, or has a serial number of a database.
-pub fn is_unique_identifier(text: &str) -> bool {
+fn classify_key(text: &str) -> KeyKind {
     let is_uuid = |part: &str| part.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
     let mut parts = text.split(|it: char| !it.is_ascii_hexdigit() && it != '-');
     let scheme = text.trim().split_once(':').map(|it| it.0.to_lowercase());
-    let is_serial_number = |digits: &str| {
-        digits.trim_start_matches('0').len() >= MIN_SERIAL_DIGIT_COUNT && !is_compact_time(digits)
-    };
-    parts.any(is_uuid)
-        || matches!(scheme.as_deref(), Some("urn" | "http" | "https"))
-        || text
-            .split(|it: char| !it.is_ascii_digit())
-            .any(is_serial_number)
+    if parts.any(is_uuid) || matches!(scheme.as_deref(), Some("urn" | "http" | "https")) {
+        return KeyKind::Global;
+    }
+    let numbers = text.split(|it: char| !it.is_ascii_digit());
+    let numbers = numbers.filter(|it| it.trim_start_matches('0').len() >= MIN_SERIAL_DIGIT_COUNT);
+    let kinds = numbers.map(|digits| match starts_with_date(digits) {
+        true => KeyKind::DatePrefix,
+        false => KeyKind::SerialNumber,
+    });
+    kinds.max().unwrap_or_default()
 }
 
-/// Whether `digits` are a date, alone or with an hour and minutes, as in `202505010600`.
-fn is_compact_time(digits: &str) -> bool {
-    [8, 12, 14].contains(&digits.len())
+/// As `202505010600` and `2025050101` do.
+fn starts_with_date(digits: &str) -> bool {
+    digits.len() >= 8
         && ["19", "20"].contains(&&digits[..2])
         && jiff::civil::Date::strptime("%Y%m%d", &digits[..8]).is_ok()
 }

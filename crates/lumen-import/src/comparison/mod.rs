@@ -18,13 +18,13 @@ mod withheld_rows;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
 pub use digest_cache::{DigestCache, RETRACTION_DIGEST};
 pub use doubts::DoubtfulRow;
 pub use history::extend_history;
 pub use identity::{DEFAULT_KEY_COLUMN, DroppedRow, RowIdentity, hash_source, list_key_columns};
+use identity::{KeyKind, is_recurring_entity};
 use itertools::Itertools;
 pub use listing::{
     AuthorRecords, PENDING_WRITES, RecordScope, list_write_ids, may_lack_own_records,
@@ -63,8 +63,8 @@ pub struct Comparison<'a> {
     key_columns: Vec<u64>,
     /// The row index of each key.
     pub keys: foldhash::HashMap<u64, usize>,
-    /// Whether the keys identify their rows in any file.
-    has_global_keys: bool,
+    /// The highest kind among the keys, if they name observations.
+    max_key_kind: KeyKind,
     /// Indexes into the dropped rows, by their ignored columns and digest.
     dropped_digests: BTreeMap<&'a [u64], foldhash::HashMap<u64, u32>>,
     dropped_keys: foldhash::HashMap<u64, u32>,
@@ -88,21 +88,10 @@ impl<'a> Comparison<'a> {
     ) -> anyhow::Result<Self> {
         let key_columns = list_key_columns(&settings.options);
         let names = file.details.columns.keys().map(String::as_str);
-        let key_names = names.filter(|name| key_columns.contains(&hash_column_name(name)));
-        let identifier_names = identity::select_identifier_columns(key_names.collect());
-        // One program writes all keys of a file, but some of its serial numbers can be short or resemble a date.
-        let has_identifier = AtomicBool::new(false);
-        let identify_row = |_, row: &Members| {
-            if !identifier_names.is_empty() && !has_identifier.load(Relaxed) {
-                let mut cells = row.iter_cells();
-                if cells.any(|(name, text)| {
-                    identifier_names.contains(&name) && identity::is_unique_identifier(&text)
-                }) {
-                    has_identifier.store(true, Relaxed);
-                }
-            }
-            Some(RowIdentity::from_members(row, &key_columns, &[]))
-        };
+        let mut key_names = names.filter(|name| key_columns.contains(&hash_column_name(name)));
+        let names_observation = !key_names.all(is_recurring_entity);
+        let identify_row =
+            |_, row: &Members| Some(RowIdentity::from_members(row, &key_columns, &[]));
         let identities = file.map_rows(|_| true, identify_row)?;
         let dropped_identities = file.details.dropped_rows.iter().map(|row| &row.identity);
         let sources = identities
@@ -142,7 +131,7 @@ impl<'a> Comparison<'a> {
             identities,
             key_columns,
             keys: Default::default(),
-            has_global_keys: false,
+            max_key_kind: KeyKind::Short,
             dropped_digests: Default::default(),
             dropped_keys: Default::default(),
             member_ids: IdSet::default(),
@@ -164,7 +153,11 @@ impl<'a> Comparison<'a> {
             );
             (comparison.key_columns, comparison.keys) = Default::default();
         }
-        comparison.has_global_keys = !comparison.keys.is_empty() && has_identifier.into_inner();
+        if names_observation && !comparison.keys.is_empty() {
+            let dropped_identities = file.details.dropped_rows.iter().map(|row| &row.identity);
+            let identities = comparison.identities.iter().chain(dropped_identities);
+            comparison.max_key_kind = identities.map(|row| row.key_kind).max().unwrap_or_default();
+        }
         for (index, row) in (0..).zip(&file.details.dropped_rows) {
             let digests = comparison.dropped_digests.entry(&row.ignored_columns);
             digests.or_default().insert(row.identity.digest, index);
@@ -203,6 +196,17 @@ impl<'a> Comparison<'a> {
         let is_skipped = |row: &&WithheldRow| row.dataset_tag == dataset.tag && row.is_skipped();
         dataset.skipped_row_count = rows.filter(is_skipped).count();
         Ok(dataset)
+    }
+
+    /// Whether the key of `row` identifies its record in any file and source.
+    fn has_global_key(&self, row: &RowIdentity) -> bool {
+        row.key_kind.min(self.max_key_kind) == KeyKind::Global
+    }
+
+    /// Whether a withheld row of an unrelated file, whose stored key hash is `key`, may be a row of this one.
+    fn may_identify_row(&self, key: u64) -> bool {
+        let is_short = |&index: &usize| self.identities[index].key_kind == KeyKind::Short;
+        self.max_key_kind >= KeyKind::SerialNumber && !self.keys.get(&key).is_some_and(is_short)
     }
 
     fn index_keys(&mut self) -> Result<(), String> {

@@ -11,9 +11,10 @@ use rayon::prelude::*;
 use super::Comparison;
 use super::copy_hint::{SimilarDataset, find_similar_dataset};
 use super::corrections::find_corrections;
+use super::identity::KeyKind;
 use super::published_rows::{MAX_EXAMPLE_COUNT, PublishedRow, PublishedRows};
 use super::withheld_rows::WithheldReview;
-use crate::datasets::{FOREIGN_RECORDS, IdSet, NO_TAG, NetworkRecords, Owners};
+use crate::datasets::{FOREIGN_RECORDS, IdSet, NO_TAG, NetworkRecords, Owners, RowHashes};
 
 /// Identical and withdrawn rows shift a timestamp by a microsecond each. This is the slack beyond that.
 const TIMESTAMP_TOLERANCE_US: usize = 1_000_000;
@@ -221,6 +222,17 @@ impl Comparison<'_> {
         Ok(ids)
     }
 
+    /// Whether `row` is the record of a dropped row, whichever file it came from. A serial number may be a
+    /// Unix time, so it proves that only if the other cells are equal too.
+    fn is_dropped_row_record(&self, row: &PublishedRow) -> bool {
+        row.dropped_index.is_some_and(|index| {
+            let dropped_identity = &self.file.details.dropped_rows[index as usize].identity;
+            self.has_global_key(&row.identity)
+                || row.identity.key_kind.min(self.max_key_kind) > KeyKind::Short
+                    && dropped_identity.digest == RowHashes::from_identity(&row.identity).digest
+        })
+    }
+
     /// Selects those of `rows`, which are no members and equal no row, that may be versions of the file's rows.
     fn select_foreign_rows(
         &self,
@@ -246,14 +258,14 @@ impl Comparison<'_> {
         let has_dropped_rows = !self.file.details.dropped_rows.is_empty();
         plan.needs_all_records = (is_unidentified || !related_owners.is_empty())
             && (!self.keys.is_empty() || has_dropped_rows)
-            || has_dropped_rows && (self.has_global_keys || !plan.copied_groups.is_empty());
+            || has_dropped_rows
+                && (self.max_key_kind >= KeyKind::SerialNumber || !plan.copied_groups.is_empty());
         let get_indexes = |row: &PublishedRow| (row.key_index, row.dropped_index);
         let member_indexes = foldhash::HashSet::from_iter(unequal_members.iter().map(get_indexes));
         for row in rows {
             let owner = self.get_owner(owners, &row);
             let is_recent = recent_ids.contains(&row.get_id());
-            let is_related = related_owners.contains(&owner)
-                || self.has_global_keys && row.dropped_index.is_some();
+            let is_related = related_owners.contains(&owner) || self.is_dropped_row_record(&row);
             if !(row.is_unproven || is_recent || is_unidentified || is_related) {
                 continue;
             }

@@ -82,8 +82,8 @@ impl PublishedRows {
                     it.get(&RowIdentity::from_members(&members, &[], ignored).digest)
                 });
             // Each source can number its rows from 1.
-            let is_key_comparable =
-                comparison.has_global_keys || comparison.sources.contains(&identity.source);
+            let is_key_comparable = comparison.has_global_key(&identity)
+                || comparison.sources.contains(&identity.source);
             let dropped_index = key.filter(|_| is_key_comparable);
             let dropped_index = dropped_index.and_then(|key| comparison.dropped_keys.get(&key));
             let row = PublishedRow {

@@ -165,7 +165,8 @@ impl Comparison<'_> {
             let is_stream_row = tag == STREAMS_TAG && group.0 == NO_TAG && row.reason == Withdrawn;
             let has_answer =
                 !self.is_own_entry(&row) && own_identities.contains(&get_identity(&row));
-            if has_answer || !is_in_file && !is_stream_row && !self.has_global_keys {
+            let has_unique_key = self.may_identify_row(row.hashes.key);
+            if has_answer || !is_in_file && !is_stream_row && !has_unique_key {
                 row.hashes.key = 0;
             }
             let relevance = if public_hashes.contains(&row.record_hash) {
@@ -174,7 +175,7 @@ impl Comparison<'_> {
                 Relevance::Full
             } else if (row.reason == Withdrawn || is_same_name) && (has_source || row.is_expected)
                 || has_source && !plan.equal_rows.is_empty()
-                || self.has_global_keys && row.hashes.key != 0
+                || has_unique_key && row.hashes.key != 0
             {
                 Relevance::Content
             } else {

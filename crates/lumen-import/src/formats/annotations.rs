@@ -7,7 +7,6 @@ use itertools::Itertools;
 
 use super::layout::{Layout, has_column_names};
 use super::row::Row;
-use super::row_classifier::has_summary_label;
 use super::row_shape::ObservationShape;
 use crate::columns::get_column_role;
 use crate::format_excerpt;
@@ -166,7 +165,6 @@ impl<'a> BodyScanner<'a> {
         !self.is_in_other_table
             && suspicion.is_none_or(|text| SuspiciousRow::SYNTAX_ERRORS.contains(&text))
             && (is_regular || self.shape.is_complete(row))
-            && (!has_summary_label(row.get_first_value()) || self.shape.has_known_first_value(row))
     }
 
     /// Returns whether `row` is the header or an observation of another table.

@@ -30,6 +30,7 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
             return read_json_lines(input, collector);
         }
     } else {
+        (collector.selection.unread_tables).extend(outline.collection_paths.iter().cloned());
         let names = format_names(&paths);
         let note =
             format!("Only the items of {names} are published, without the members around them.");
@@ -115,6 +116,14 @@ fn check_item(json: &str) -> Result<(), Question> {
     Ok(())
 }
 
+/// Whether `line` is an object without any column of the published rows, such as `{"total": 3}`.
+fn is_footer(line: &str, collector: &RowCollector) -> bool {
+    let columns = &collector.details.columns;
+    !columns.is_empty()
+        && Members::from_payload(line.as_bytes())
+            .is_some_and(|row| !row.iter_cells().any(|(name, _)| columns.contains_key(name)))
+}
+
 fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let mut lines = input.read_lines_from(1)?;
     let mut is_past_end = false;
@@ -132,6 +141,7 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
             continue;
         } else if options.is_past_end(line_number) {
             is_past_end = true;
+            collector.is_observation = is_footer(line, collector).then_some(false);
         } else if options.format != Some(ImportFormat::Jsonl)
             && !options.skip_lines.contains(&line_number)
         {

@@ -1,6 +1,7 @@
 //! Streams the items of the arrays in a JSON document, with memory for one item.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{self, BufReader, Read};
 
@@ -51,6 +52,8 @@ type EventHandler<'a> = dyn FnMut(WalkerEvent) -> anyhow::Result<()> + 'a;
 pub struct DocumentOutline {
     /// The members that are arrays of objects.
     pub array_paths: Vec<String>,
+    /// The members that may have rows which `--table` cannot select: nested arrays of objects, and objects of objects.
+    pub collection_paths: BTreeSet<String>,
     /// Whether the file is one object and nothing else.
     pub is_single_object: bool,
     /// Whether the outer object has a member that is no object or array.
@@ -87,6 +90,16 @@ impl DocumentOutline {
         let (WalkerEvent::Item(path, _) | WalkerEvent::Scalar(path, ..)) = event;
         let outer_name = path.split('.').next().unwrap_or(path);
         self.has_document_member |= is_listed(DOCUMENT_NAMES, &outer_name.to_lowercase());
+        let collection_path = match event {
+            WalkerEvent::Item(_, json) => {
+                (json.starts_with('[') && json.contains('{')).then_some(path)
+            }
+            WalkerEvent::Scalar(..) => path.rsplitn(3, '.').nth(2),
+        };
+        if self.collection_paths.len() < MAX_COLUMN_COUNT {
+            self.collection_paths
+                .extend(collection_path.map(String::from));
+        }
         let is_taxon = |name: &str| has_listed_word(TAXON_WORDS, name);
         match event {
             WalkerEvent::Item(path, json) => {

@@ -34,7 +34,7 @@ const MIN_VALUES_IN_DENSE_ROW: usize = 3;
 const MAX_LABEL_COUNT: usize = 4096;
 
 /// Whether `label` names a total or a statistic.
-pub fn has_summary_label(label: &str) -> bool {
+fn has_summary_label(label: &str) -> bool {
     is_listed(STATISTIC_LABELS, &split_words(label).concat())
         || has_listed_word(SUMMARY_WORDS, label)
 }

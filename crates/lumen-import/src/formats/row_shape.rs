@@ -97,7 +97,7 @@ impl<'a> ObservationShape<'a> {
         !self.is_truncated(row) && self.iter_numeric_columns(row).all(is_numeric)
     }
 
-    pub fn has_known_first_value(&self, row: &Row) -> bool {
+    fn has_known_first_value(&self, row: &Row) -> bool {
         self.first_values.contains(&row.get_first_value())
     }
 

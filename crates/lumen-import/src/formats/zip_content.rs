@@ -18,8 +18,11 @@ const METADATA_NAMES: &str = "readme* license.txt licence.txt license-cc* licenc
     citation.txt citations.txt rights.txt \
     terms_of_use.txt datapackage.json";
 /// Any other entry may have rows, also in a format that cannot be imported.
-const ATTACHMENT_NAMES: &str =
-    "*.xml *.md *.pdf *.jpg *.jpeg *.png *.gif *.heic *.tif *.tiff *.wav *.mp3 *.flac *.mp4 *.mov";
+const ATTACHMENT_NAMES: &str = "*.md *.pdf thumbs.db desktop.ini \
+    *.jpg *.jpeg *.png *.gif *.heic *.heif *.avif *.webp *.bmp *.tif *.tiff \
+    *.dng *.cr2 *.cr3 *.nef *.arw *.orf *.rw2 *.raf \
+    *.wav *.mp3 *.flac *.m4a *.aac *.ogg *.opus *.aif *.aiff *.wma *.amr \
+    *.mp4 *.m4v *.mov *.avi *.mkv *.webm *.mts *.mpg *.mpeg *.wmv *.3gp";
 /// The names of entries that identify other formats.
 const OTHER_KINDS: [(&str, &str); 5] = [
     ("workbook.bin", "an XLSB workbook"),
@@ -77,9 +80,11 @@ fn is_table_path(path: &str) -> bool {
     is_listed(TABLE_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
 }
 
-fn may_have_rows(path: &str) -> bool {
+/// The XML files of a Darwin Core Archive, which `has_descriptor`, are metadata.
+fn may_have_rows(path: &str, has_descriptor: bool) -> bool {
     let name = get_file_name(path);
-    !is_listed(ATTACHMENT_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
+    let is_metadata = is_listed(METADATA_NAMES, &name) || has_descriptor && name.ends_with(".xml");
+    !is_listed(ATTACHMENT_NAMES, &name) && !is_metadata
 }
 
 /// Without a result, it has replaced `file` by the table in it.
@@ -96,9 +101,12 @@ pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Opti
     {
         bail!(refuse_content(kind));
     }
-    let table_paths = paths.iter().filter(|path| may_have_rows(path));
+    let has_descriptor = has_entry(DESCRIPTOR_NAME);
+    let table_paths = paths
+        .iter()
+        .filter(|path| may_have_rows(path, has_descriptor));
     (collector.selection.unread_tables).extend(table_paths.cloned());
-    if has_entry(DESCRIPTOR_NAME) {
+    if has_descriptor {
         return Ok(Some(ImportFormat::Dwca));
     }
     let map_kind = MAP_KINDS.iter().find(|(names, _)| has_entry(names));
@@ -117,7 +125,9 @@ pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Opti
             bail!(collector.selection.ask_for_table(message, &paths))
         }
     };
-    collector.selection.unread_tables.remove(path);
+    // An empty entry is no table, so it is a new one once it has content.
+    let mut is_empty = |name: &str| archive.by_name(name).is_ok_and(|entry| entry.size() == 0);
+    (collector.selection.unread_tables).retain(|name| name != path && !is_empty(name));
     let entry = archive.by_name(path)?;
     check_file_size(entry.size())?;
     let note = format!("Only {path:?} of the ZIP archive is read.");

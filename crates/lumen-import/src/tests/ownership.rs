@@ -48,6 +48,8 @@ fn record_that_only_has_the_key_of_a_row_causes_a_question_until_it_is_answered(
     let mut peer = create_restored_peer()?;
     let extended = format!("{BIRDS}4,Swan,1,\n");
     peer.assert_question("birds.csv", &extended, "--forget foreign-records");
+    let command = "birds.csv --forget withheld-rows";
+    peer.assert_question(command, &extended, "foreign-records");
     let command = "birds.csv --forget foreign-records";
     peer.assert_question(command, &extended, "may have withheld 1 row (line 5)");
     peer.assert_question(command, &extended, "--forget foreign-records,withheld-rows");
@@ -671,4 +673,84 @@ fn hidden_column_leaves_the_published_records_only_after_a_question() -> Result<
     );
     peer.assert_counts(command, &hidden, [0, 0]);
     Ok(())
+}
+
+#[test]
+fn new_media_file_in_an_archive_causes_no_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let names = [
+        "1.jpg",
+        "2.webp",
+        "3.m4a",
+        "4.ogg",
+        "5.avi",
+        "6.CR2",
+        "Thumbs.db",
+    ];
+    for (index, name) in names.into_iter().enumerate() {
+        let archive =
+            create_archive(&[("a.csv", &*format!("name,n\nHeron,{index}\n")), (name, "x")]);
+        peer.assert_counts("a.zip --replace", archive, [1, index.min(1)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_in_an_xml_file_or_a_formerly_empty_one_are_withdrawn_only_after_a_question() -> Result<()> {
+    for name in ["b.xml", "b.csv"] {
+        let mut peer = MemoryPeer::new()?;
+        let archive = create_archive(&[("a.csv", "name,n\nHeron,1\nCoot,2\n"), ("b.csv", "")]);
+        peer.assert_counts("a.zip --table a.csv", archive, [2, 0]);
+        let archive = create_archive(&[("a.csv", "name,n\nHeron,1\n"), (name, "name,n\nCoot,2\n")]);
+        let command = "a.zip --table a.csv --replace";
+        peer.assert_question(command, &archive, &format!("not read: {name:?}."));
+    }
+    Ok(())
+}
+
+#[test]
+fn question_about_an_unread_file_of_an_archive_has_a_remedy_that_keeps_the_rows() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "name,n\nHeron,1\nCoot,2\n";
+    peer.assert_counts(
+        "a.zip --table a.csv",
+        create_archive(&[("a.csv", table)]),
+        [2, 0],
+    );
+    let create_file = |table| create_archive(&[("a.csv", table), ("b.csv", "name,n\nCoot,2\n")]);
+    let command = "a.zip --table a.csv --replace";
+    peer.assert_question(
+        command,
+        create_file("name,n\nHeron,1\n"),
+        "move them to a table that is read",
+    );
+    peer.assert_counts(command, create_file(table), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn rows_in_a_nested_json_collection_are_withdrawn_only_after_a_question() -> Result<()> {
+    for collection in [r#"[[{"name":"Coot"}]]"#, r#"{"x":{"name":"Coot"}}"#] {
+        let mut peer = MemoryPeer::new()?;
+        let file = r#"{"rows":[{"name":"Heron"},{"name":"Coot"}]}"#;
+        peer.assert_counts("a.json --table rows", file, [2, 0]);
+        let file = format!(r#"{{"rows":[{{"name":"Heron"}}],"other":{collection}}}"#);
+        peer.assert_question(
+            "a.json --table rows --replace",
+            file,
+            "not read: \"other\".",
+        );
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "not read")]
+fn known_issue_hiding_a_known_unread_sheet_causes_a_question() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let create_file = |table| create_two_sheets(&create_sheet(table), "code,name\nx,1\ny,2");
+    peer.assert_counts("a.xlsx --table May", create_file("name,n\nHeron,1"), [1, 0]);
+    let file = create_file("name,n\nHeron,2");
+    let file = replace_xml(&file, r#"name="June""#, r#"name="June" state="hidden""#);
+    peer.assert_counts("a.xlsx --table May --replace", file, [1, 1]);
 }

@@ -216,6 +216,8 @@ fn second_computer_asks_once_about_the_last_rows_of_an_edited_file() -> Result<(
         peer.restore_key()?;
         let command = "a.csv --skip-equal-rows";
         peer.assert_question(command, &table, "may have withheld 2 rows (line 5, line 6)");
+        let skip_command = format!("{command} --skip-lines 5");
+        peer.assert_question(&skip_command, &table, "may have withheld 1 row (line 6)");
         peer.assert_counts(&format!("{command} {answer}"), &table, [new_count, 0]);
         peer.assert_counts("a.csv", format!("{table}Tit,2024-05-06,7,\n"), [1, 0]);
     }
@@ -248,11 +250,7 @@ fn serial_number_identifies_a_row_whatever_the_other_keys_are() -> Result<()> {
 
 #[test]
 fn time_as_a_key_identifies_no_row_of_another_file() -> Result<()> {
-    for (column, prefix) in [
-        ("time", "174607920"),
-        ("unixTimestamp", "174607920000"),
-        ("clip", "20250501060"),
-    ] {
+    for (column, prefix) in [("time", "2025-05-01T06:0"), ("clip", "20250501060")] {
         let mut peer = MemoryPeer::new()?;
         let create_table = |first, second| {
             format!("{column},species,sensitive\n{prefix}1,{first}\n{prefix}2,{second}\n")
@@ -506,10 +504,158 @@ fn known_issue_changed_footer_that_fits_every_column_causes_a_question() {
 
 #[test]
 #[should_panic(expected = "withheld 1 row")]
-fn known_issue_unix_time_under_an_unknown_name_is_taken_for_a_serial_number() {
+fn known_issue_unix_time_is_taken_for_a_serial_number() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "t,species,sensitive\n1746079200,Heron,\n1746082800,Eagle,yes\n";
     peer.assert_counts("a.csv --key t --private-rows drop", table, [1, 0]);
     let table = "t,species\n1746082800,Fox\n";
     peer.assert_counts("b.csv --key t --dataset b", table, [1, 0]);
+}
+
+#[test]
+fn row_number_beside_a_global_key_or_after_a_date_identifies_no_row_of_another_file() -> Result<()>
+{
+    for (prefix, last_key) in [
+        ("", "https://example.org/151234002"),
+        ("", "151234002"),
+        ("202505010", "2025050109"),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let header = "occurrenceID,species,sensitive";
+        let table = format!("{header}\n{prefix}1,Coot,\n{prefix}2,Eagle,yes\n");
+        peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+        let table = format!("{header}\n{prefix}1,Tiger,yes\n{prefix}2,Hawk,\n{last_key},Plume,\n");
+        let notes = peer.assert_counts("b.csv --dataset b --private-rows drop", &table, [2, 0]);
+        assert!(notes.contains("Dropped: 1"), "{notes}");
+        peer.assert_counts("b.csv --dataset b --replace", table, [0, 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn equal_serial_number_causes_no_advice_to_withdraw_a_record_of_another_file() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("a.csv --key t", "t,species\n1746079200,Heron\n", [1, 0]);
+    let table = "t,species,sensitive\n1746079200,Fox,yes\n1746082800,Vole,\n";
+    let command = "b.csv --key t --dataset b --private-rows drop";
+    let notes = peer.assert_counts(command, table, [1, 0]);
+    assert!(notes.contains("Dropped: 1"), "{notes}");
+    peer.assert_counts(&format!("{command} --replace"), table, [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn key_in_a_column_that_is_named_for_a_time_identifies_a_withheld_row() -> Result<()> {
+    for prefix in ["1b4e28ba-2fa1-41d2-883f-0016d3cca42", "15123400"] {
+        let mut peer = MemoryPeer::new()?;
+        let table =
+            format!("date_time_ref,species,sensitive\n{prefix}1,Coot,\n{prefix}2,Eagle,yes\n");
+        peer.assert_counts(
+            "a.csv --key date_time_ref --private-rows drop",
+            table,
+            [1, 0],
+        );
+        let table = format!("date_time_ref,species,count\n{prefix}2,Eagle,2\n");
+        peer.assert_question(
+            "b.csv --key date_time_ref --dataset b",
+            table,
+            "withheld 1 row",
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn omitted_observation_with_a_summary_word_is_no_total() -> Result<()> {
+    let rows = (0..120).map(|index| format!("Ann,Heron {index},2025-05-01,{}\n", index % 5));
+    let table = format!("observer,species,date,count\n{}", String::from_iter(rows));
+    for label in ["Max", "A4 median strip"] {
+        for (first_command, second_command) in [
+            ("a.csv --skip-lines 122", "a.csv --skip-lines 123"),
+            ("a.csv --last-line 121", "a.csv --last-line 122"),
+            (
+                "a.csv --skip-lines 122",
+                "b.csv --dataset b --skip-equal-rows",
+            ),
+        ] {
+            let mut peer = MemoryPeer::new()?;
+            let first_table = format!("{table}{label},Eagle,2025-05-20,2\n");
+            peer.assert_counts(first_command, first_table, [120, 0]);
+            let edited_table = format!("{table}{label},Eagle,2025-05-20,3\nEva,Owl,2025-05-22,1\n");
+            peer.assert_question(second_command, edited_table, "no longer has 1 row");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn json_line_after_the_last_line_is_a_footer_only_without_a_published_column() -> Result<()> {
+    let (heron, coot) = (r#"{"species":"Heron"}"#, r#"{"species":"Coot"}"#);
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts(
+        "a.jsonl --last-line 1",
+        format!("{heron}\n{{\"total\":1}}\n"),
+        [1, 0],
+    );
+    let rows = format!("{heron}\n{coot}\n{{\"total\":2}}\n{{\"species\":\"Eagle\",\"n\":1}}\n");
+    peer.assert_counts("a.jsonl --last-line 2", rows, [1, 0]);
+    let rows = format!(
+        "{heron}\n{coot}\n{{\"species\":\"Aquila\"}}\n{{\"total\":3}}\n{{\"species\":\"Owl\"}}\n"
+    );
+    peer.assert_question("a.jsonl --last-line 3", rows, "no longer has 1 row");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_older_copy_ends_the_question_about_last_rows_on_a_second_computer() {
+    let (_, mut peer) = create_peers().unwrap().swap_remove(0);
+    peer.restore_key().unwrap();
+    let older_table = String::from_iter(TABLE.split_inclusive('\n').take(4));
+    peer.assert_counts("a.csv --skip-equal-rows", older_table, [0, 0]);
+    peer.assert_question("a.csv", TABLE, "withheld");
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_new_source_publishes_a_withheld_row_on_a_second_computer() {
+    let (_, mut peer) = create_peers().unwrap().swap_remove(0);
+    peer.restore_key().unwrap();
+    peer.assert_question("a.csv --source laptop", TABLE, "withheld");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "may have withheld")]
+fn known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer() {
+    let (mut peer, stream) = (MemoryPeer::new().unwrap(), tempfile::tempfile().unwrap());
+    let path = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&stream));
+    let create_table = |rows| format!("species,count\n{rows}Heron,1\nCoot,2\nTeal,4\n");
+    peer.assert_counts(&path, create_table(""), [3, 0]);
+    peer.restore_key().unwrap();
+    lumen_client::data_directory::mark_author_key_imported(peer.directory.path()).unwrap();
+    let command = format!("{path} --skip-equal-rows");
+    let answer = format!("{command} --forget withheld-rows");
+    peer.assert_counts(&answer, create_table("Owl,1\n"), [1, 0]);
+    peer.assert_counts(&command, create_table("Tit,7\nOwl,1\n"), [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the row is public")]
+fn known_issue_edited_private_row_with_a_public_serial_number_is_reported_as_dropped() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("a.csv", "occurrenceID,species\n151234002,Eagle\n", [1, 0]);
+    let table = "occurrenceID,species,sensitive\n151234002,Aquila,yes\n151234003,Coot,\n";
+    let notes = peer.assert_counts("b.csv --dataset b --private-rows drop", table, [1, 0]);
+    assert!(!notes.contains("Dropped: 1"), "the row is public");
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_serial_numbers_that_all_start_with_a_date_identify_no_withheld_row() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "occurrenceID,species,sensitive\n151234002,Coot,\n201205017,Eagle,yes\n";
+    peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+    let table = "occurrenceID,species\n201205017,Aquila\n";
+    peer.assert_question("b.csv --dataset b", table, "withheld");
 }
