@@ -14,6 +14,7 @@ use lumen_net::{
 use lumen_peer::reads::ScanRequest;
 use lumen_peer::replication::frame::{CompressedBatch, Purpose, SessionRequest, SyncFrame};
 use lumen_peer::writes::message::ReceiverRole;
+use lumen_quorum::Ballot;
 use lumen_sim::mock_messages::{
     create_coordinator_role, create_scan_response, create_store_request,
 };
@@ -55,6 +56,7 @@ struct MockHolder {
     round_input: RoundInput,
     requested_services: Mutex<BTreeSet<Service>>,
     catch_up_request_count: Mutex<usize>,
+    invalid_record_request_count: Mutex<usize>,
 }
 
 fn create_random_ids(simulation: &Simulation, id_count: usize) -> Vec<IdPrefix> {
@@ -108,6 +110,7 @@ impl MockHolder {
             round_input: create_round_input(ids.into_iter().map(|id| (id, Timestamp(0)))),
             requested_services: Mutex::default(),
             catch_up_request_count: Mutex::default(),
+            invalid_record_request_count: Mutex::default(),
         });
         let server = holder.clone();
         let intercept_stream = move |stream| server.clone().intercept_stream(stream);
@@ -156,10 +159,13 @@ impl MockHolder {
         match (self.behavior, stream.service, &request[..]) {
             (Behavior::Stall, ..) => std::future::pending().await,
             (Behavior::Garbage, ..) => sender.send_frame(&self.create_batch()).await,
-            (_, Service::Read, [0, ..]) => {
-                sender
-                    .send_message(&(0u8, self.invalid_record.bytes()))
-                    .await
+            // `Get`, answered by `Found`.
+            (_, Service::Read, [0, id @ ..]) => {
+                if id.starts_with(&self.invalid_record.id().0) {
+                    *self.invalid_record_request_count.lock() += 1;
+                }
+                let response = (0u8, Ballot::default(), self.invalid_record.bytes());
+                sender.send_message(&response).await
             }
             (Behavior::EmptyBatches, Service::Read, _) => {
                 let first_id = decode_scan_request(&request).scope.first_id;
@@ -274,6 +280,9 @@ fn check_behavior(behavior: Behavior) {
                     .await
                     .is_err()
             );
+        }
+        if matches!(behavior, Behavior::ForgedRecords | Behavior::FutureRecords) {
+            assert!(*holder.invalid_record_request_count.lock() > 0);
         }
         assert!(*holder.catch_up_request_count.lock() > 0);
         assert!(
