@@ -36,6 +36,10 @@ const MAX_FIRST_LENGTH_FACTOR: u64 = 4;
 /// A peer votes within this multiple of its required length.
 const MAX_VOTING_LENGTH_FACTOR: u64 = 2;
 
+/// A holder counts for the withdrawal of a farther peer within this multiple of its `max_slice_length`, where
+/// it still has room for most records. If it is among the nearest holders, it cannot withdraw itself.
+const MAX_HOLDER_LENGTH_FACTOR: u64 = 2;
+
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
@@ -384,17 +388,21 @@ impl NeighborhoodSnapshot<'_> {
         is_holder: impl Fn(&PeerRecord) -> bool,
     ) -> bool {
         let own_rank = compute_holder_rank(self.position, self.max_slice_length, address);
+        // A peer that leaves relies only on holders within their quotas.
+        let factor = match self.max_slice_length {
+            0 => 1,
+            _ => MAX_HOLDER_LENGTH_FACTOR,
+        };
         let holders = self
             .iter_other_peers()
             .filter(|peer| is_holder(peer))
             .filter(|peer| {
-                let rank @ (exceeds_quota, _) =
-                    compute_holder_rank(peer.position(), peer.max_slice_length, address);
-                let may_exceed_quota = peer.allowance_bytes.is_none()
-                    && self.max_slice_length > 0
-                    && get_max_range(peer.position(), compute_relief_limit(peer.max_slice_length))
-                        .contains(address);
-                rank < own_rank && (!exceeds_quota || may_exceed_quota)
+                compute_holder_rank(peer.position(), peer.max_slice_length, address) < own_rank
+                    && get_max_range(
+                        peer.position(),
+                        peer.max_slice_length.saturating_mul(factor),
+                    )
+                    .contains(address)
             });
         BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT
     }
@@ -619,6 +627,42 @@ mod tests {
             suspected_ids: BTreeSet::new(),
             departed_ids: BTreeSet::new(),
         }
+    }
+
+    #[test]
+    fn nearer_full_holder_counts_for_a_withdrawal_unless_it_is_far_beyond_its_quota() {
+        let mut neighbors = Vec::from_iter((0..4).map(create_neighbor));
+        neighbors.sort_by_key(|peer| peer.position());
+        let (first_position, address) = (neighbors[0].position(), neighbors[3].position());
+        let distance = u64::from(address - first_position);
+        let is_held = |own_max_length, holder_max_length| {
+            let neighbors = neighbors.iter().map(|peer| {
+                let mut peer = (**peer).clone();
+                peer.slice = Slice::with_state(AddressRange::FULL, ChunkState::Complete);
+                if peer.position() == first_position {
+                    (peer.max_slice_length, peer.allowance_bytes) = (holder_max_length, Some(0));
+                }
+                Arc::new(peer)
+            });
+            let snapshot = NeighborhoodSnapshot {
+                position: first_position.wrapping_sub(1),
+                machine_id: "own",
+                replication: 12,
+                neighborhood: &create_neighborhood(neighbors),
+                is_saturated: false,
+                slice: &Slice::with_state(AddressRange::FULL, ChunkState::Complete),
+                length: RING_LENGTH,
+                stored_length: RING_LENGTH,
+                max_slice_length: own_max_length,
+            };
+            snapshot.is_held_by_others(AddressRange::new(address, 1))
+        };
+        assert!(is_held(1, distance * 2 / 3));
+        assert!(!is_held(1, distance / 3));
+        assert!(!is_held(1, 0));
+        // This peer has the quota for `address`, or it leaves.
+        assert!(!is_held(RING_LENGTH, distance * 2 / 3));
+        assert!(!is_held(0, distance * 2 / 3));
     }
 
     #[test]
