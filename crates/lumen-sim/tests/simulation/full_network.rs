@@ -162,10 +162,15 @@ fn no_record_is_sent_to_a_peer_without_room() {
             sleep(Duration::from_secs(20)).await;
             byte_count += sum_transfer_bytes(&peers) - initial_bytes;
         }
-        // Room remains if a peer lacked only a few records in its essential range.
         let used_bytes = room_bytes - peers[..3].iter().map(get_room_bytes).sum::<u64>();
         assert!(2 * used_bytes > room_bytes, "{used_bytes}, {room_bytes}");
         assert!(byte_count <= 2 * used_bytes, "{byte_count}, {used_bytes}");
+        // The first catch-up can choose sources that lack the records too, and a retry takes 90 s.
+        let is_full = |peer| get_room_bytes(peer) < 2 * PAYLOAD_BYTES as u64;
+        let are_full = || peers[..3].iter().all(is_full);
+        simulation
+            .wait_until("the room is used", Duration::from_secs(180), are_full)
+            .await;
         // A restart adds catch-up, which otherwise sends records without offers.
         peers[0].start().await;
         let initial_bytes = sum_transfer_bytes(&peers);
