@@ -1,5 +1,6 @@
 //! Tests that run in the deterministic simulator.
 
+mod busy_voters;
 mod campaign;
 mod catch_up;
 mod checker;
