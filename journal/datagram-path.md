@@ -9,7 +9,7 @@ The standard error of a ratio is 2 to 3% when idle, and 4 to 6% under the design
 
 | Change | Idle | Under load | Kept |
 |---|--:|--:|---|
-| One thread for the tasks of a peer with one core, and an own pool for jobs | 0.96 | 0.92; 0.92 | Yes |
+| One thread for the tasks of a peer with one core, and an own pool for jobs | 0.96 | 0.92; 0.92 | The pool |
 | Fewer system calls, timers and allocations per datagram | 0.90 | 0.96; 0.95 | Yes |
 | Own encoder and decoder, first ring | 0.99 | 1.01; 0.88 | No |
 | The same, after other work had halved the idle cost | 1.00 | 0.93; 0.98 | |
@@ -23,7 +23,7 @@ The last four rows tested the guess that misses of the TLB dominate. They do not
 
 ## What changed
 
-- **The runtime.** Tokio's multi-threaded scheduler writes to an eventfd for each timer that precedes its next wake-up, which is every retransmission timer. The single-threaded one does not. A peer with several cores keeps the former.
+- **The runtime.** Tokio's multi-threaded scheduler writes to an eventfd for each timer that precedes its next wake-up, which is every retransmission timer. The single-threaded one does not, but it [ended a peer](bugs/one-core-peer-panics-in-an-import.md) and is undone.
 - **Jobs.** Tokio's blocking pool wakes a thread while it holds that thread's lock, and uses idle threads in turn. `ThreadPool` unlocks first and takes the most recent thread, so it can keep that one for a minute instead of starting a new one.
 - **The socket.** `recvmmsg` gets two buffers, and an unused one shows that the socket is empty, which saves the call that returned `EAGAIN`. The socket is registered for writing only while it is full. Before, `strace` showed an empty return of `epoll_wait` after sends. On loopback that gain is under the noise.
 - **Timers.** The router's timer also follows a deadline that has moved back. The other periodic timers are on the shared ticks, so a pause is now recognized from 3 s instead of 2 s. On Linux, one read of a netlink socket replaces the listing of all interfaces every 2 s; the ring binds fixed addresses, so the table omits that gain.

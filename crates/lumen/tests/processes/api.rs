@@ -42,6 +42,21 @@ async fn write_status_codes_are_2xx_only_after_a_save() -> Result<()> {
 }
 
 #[tokio::test]
+async fn peer_with_one_core_serves_a_withdrawal() -> Result<()> {
+    let cluster =
+        TestCluster::start_with(4, |spec| spec.extra_arguments.push("--cores=1".into())).await?;
+    let client = cluster.get_client(0);
+    let request = client.build_request(Method::POST, "/v1/records");
+    let response = client.send_request(request, "lynx".into()).await?;
+    let result: serde_json::Value = serde_json::from_slice(response.body())?;
+    let request = client.build_request(Method::POST, "/v1/withdrawals");
+    let body = json!({"ids": [result["id"]]}).to_string();
+    let response = client.send_request(request, body.into()).await?;
+    assert_eq!(response.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
 async fn resubmission_is_idempotent_and_results_survive_a_restart() -> Result<()> {
     let mut cluster = TestCluster::start(4).await?;
     let records = create_records(0..20);
