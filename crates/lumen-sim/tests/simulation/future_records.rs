@@ -143,7 +143,14 @@ fn read_that_has_met_a_future_copy_confirms_no_absence() {
         let timestamp = Timestamp(simulation.get_true_time().0 + DAY_US);
         let record = VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap();
         crate::catch_up::append_records(&peers[5..], std::slice::from_ref(&record));
-        let result = peers[0].peer().read_record(record.id()).await;
+        // The five voters without a copy are a quorum. While one is late, the read asks the others.
+        (simulation.network()).partition_machines([peers[4].machine()], Direction::Both);
+        let heal_partition = async {
+            sleep(Duration::from_secs(1)).await;
+            simulation.network().heal_partitions();
+        };
+        let reader = peers[0].peer();
+        let (result, ()) = tokio::join!(reader.read_record(record.id()), heal_partition);
         assert_eq!(result, Err(lumen_peer::reads::ReadError::Unavailable));
     });
 }
