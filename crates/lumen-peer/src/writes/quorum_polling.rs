@@ -64,7 +64,11 @@ pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
         };
         let polls_all = ids.len() <= PART_COUNT as usize;
         let get_part_index = |id: &IdPrefix| u64::from(id.address()) * PART_COUNT / RING_LENGTH;
-        let is_in_part = |id: &mut IdPrefix| polls_all || get_part_index(id) == round % PART_COUNT;
+        // An empty part takes no round, or it would only delay the others.
+        let mut part_indices = Vec::from_iter(ids.iter().map(get_part_index));
+        part_indices.dedup();
+        let part_index = part_indices.get(round % part_indices.len().max(1));
+        let is_in_part = |id: &mut IdPrefix| polls_all || part_index == Some(&get_part_index(id));
         let part = Vec::from_iter(ids.extract_if(.., is_in_part));
         if !part.is_empty()
             && poll_voters(&writes, part, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await

@@ -86,6 +86,24 @@ fn minority_keeps_its_writes_on_four_machines_cheaply_and_saves_them_after_the_h
 }
 
 #[test]
+fn pending_writes_in_one_part_of_the_ring_are_saved_at_the_first_poll_after_the_heal() {
+    for delay_seconds in [0, 10, 20, 30] {
+        run_simulation(1, async |simulation| {
+            let author = &start_ring(&simulation, 9).await[0];
+            (simulation.network()).partition_machines(0..4, Direction::Both);
+            let records = create_records_in_range(&simulation, AddressRange::new(0, 1 << 30), 5);
+            write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
+            sleep(MINUTE + Duration::from_secs(delay_seconds)).await;
+            simulation.network().heal_partitions();
+            let is_saved = || author.peer().get_status().pending_write_count == 0;
+            simulation
+                .wait_until("the writes are saved", Duration::from_secs(25), is_saved)
+                .await;
+        });
+    }
+}
+
+#[test]
 fn request_with_a_quorum_timeout_ends_once_its_records_are_on_four_machines() {
     run_simulation(7, async |simulation| {
         let peer = start_ring(&simulation, 9).await[0].peer();
