@@ -25,7 +25,7 @@ struct CopyEntry {
     replicas: Arc<[Replica]>,
     created_at: Instant,
     parked_at: Option<Instant>,
-    /// How often the record has been parked.
+    /// How often the record has been parked since its last overdue attempt.
     parking_count: u8,
     /// When a poll for a waiting client last found no quorum.
     polled_at: Option<Instant>,
@@ -90,7 +90,14 @@ impl Copies {
 
     /// Returns whether the record was parked.
     pub fn unpark_record(&mut self, id: &IdPrefix) -> bool {
-        (self.0.get_mut(id)).is_some_and(|entry| entry.parked_at.take().is_some())
+        let is_overdue = self.is_overdue(id);
+        self.0.get_mut(id).is_some_and(|entry| {
+            // No poll has found a quorum, so the attempt is no reason to prolong the delay of `is_due`.
+            if is_overdue {
+                entry.parking_count = 1;
+            }
+            entry.parked_at.take().is_some()
+        })
     }
 
     pub fn is_parked(&self, id: &IdPrefix) -> bool {
@@ -172,4 +179,21 @@ impl Copies {
     fn iter_replicated_entries(&self) -> impl Iterator<Item = &CopyEntry> {
         (self.0.values()).filter(|entry| entry.replicas.len() == REPLICA_COUNT)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempts_without_a_quorum_do_not_prolong_the_delay_after_a_heal() {
+    let (mut copies, id) = (Copies::default(), IdPrefix([1; 16]));
+    copies.0.insert(id, CopyEntry::new());
+    let mut is_due_after_attempts = async |interval| {
+        for _ in 0..10 {
+            tokio::time::sleep(interval).await;
+            copies.unpark_record(&id);
+            copies.park_record(&id);
+        }
+        tokio::time::sleep(HEDGE_DELAY).await;
+        copies.is_due(&id)
+    };
+    assert!(!is_due_after_attempts(MAX_RETRY_INTERVAL).await);
+    assert!(is_due_after_attempts(MAX_PARKING_DURATION).await);
 }
