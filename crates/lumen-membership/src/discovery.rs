@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
-use lumen_net::{MAX_PACKET_AGE, Priority};
+use lumen_net::{MAX_PACKET_AGE, Priority, sleep_aligned};
 use rand::RngExt;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
-use super::extent::find_missing_address;
+use super::extent::{find_missing_address, may_return};
 use super::message::{PeerEntry, PeerQuery, QueryScope};
 use super::persistence::repair_contacts;
 use super::probes::copy_lost_contacts;
@@ -18,7 +18,7 @@ use super::public_contacts::FIRST_PUBLIC_SEEDS;
 use super::search::Search;
 use super::seeds::contact_seeds;
 use super::state::{EntrySource, MembershipState};
-use super::timing::SLOW_ROUND_TRIP;
+use super::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 use super::view::JOINING_PERIOD;
 
 const MAX_QUERY_COUNT: usize = 64;
@@ -60,13 +60,21 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
     // A peer is not asked twice in a row, or it could stall the discovery with tiny ranges.
     let mut responder_ids = Vec::new();
     loop {
+        // Read first, so that no member stops counting between the two reads without another pass.
+        let counts_failed_member = membership.update_state(|state| {
+            (state.view.iter()).any(|member| may_return(member, &state.own, state.now))
+        });
         let Some((target, known_range)) = membership.update_state(find_next_target) else {
             failure_count = 0;
             responder_ids.clear();
             if !membership.update_state(|state| state.is_discovered) {
                 Box::pin(finish_discovery(membership, generation)).await;
             }
-            let _ = changes.changed().await;
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                () = sleep_aligned(SUSPICION_TIMEOUT), if counts_failed_member => {}
+            }
             continue;
         };
         let found = Box::pin(search_range(
@@ -116,7 +124,7 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
 
 /// Returns the next address to look up, and the known range.
 fn find_next_target(state: &mut MembershipState) -> Option<(Address, AddressRange)> {
-    let target = find_missing_address(&state.view, &state.own, state.replication)?;
+    let target = find_missing_address(&state.view, &state.own, state.replication, state.now)?;
     Some((target, state.view.known_range()))
 }
 

@@ -684,6 +684,7 @@ pub struct Neighborhood {
     /// 2 x `replication` machines to each side, or 3 times as many peers as `replication` machines take,
     /// and several machines past the end of the own advertised slice. It is the whole ring in a small
     /// network. After failures or a growth of the slice it can be shorter for the duration of a look-up.
+    /// Beyond the first `replication` machines, those count that have failed within the last 1 to 2 minutes.
     pub known_range: AddressRange,
     /// The online peers in `known_range` and all others whose slices overlap that range,
     /// clockwise from the own position. Excludes this peer.

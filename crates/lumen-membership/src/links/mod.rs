@@ -237,9 +237,10 @@ impl HeartbeatLinks {
                 let is_failing = self.is_failing(member.peer_id(), view, now);
                 let link = self.select_link(member, HEARTBEAT_INTERVAL, Some(0));
                 remaining_count -= usize::from(!is_failing);
-                if remaining_count == 0
-                    || (!is_failing && link.was_heard_within(HEARTBEAT_INTERVAL * 3 / 2, now))
-                {
+                // Any datagram counts, because it postpones the next heartbeat.
+                let is_alive = (link.heard_at.max(link.arrived_at))
+                    .is_some_and(|time| now - time < HEARTBEAT_INTERVAL * 3 / 2);
+                if remaining_count == 0 || (!is_failing && is_alive) {
                     return;
                 }
             } else if member.has_failed()

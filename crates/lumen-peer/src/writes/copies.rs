@@ -157,8 +157,12 @@ impl Copies {
 
     /// Whether the record needs an attempt even without a quorum.
     pub fn is_overdue(&self, id: &IdPrefix) -> bool {
+        self.is_parked_for(id, MAX_PARKING_DURATION)
+    }
+
+    pub fn is_parked_for(&self, id: &IdPrefix, duration: Duration) -> bool {
         let parked_at = self.0.get(id).and_then(|entry| entry.parked_at);
-        parked_at.is_some_and(|time| time.elapsed() >= MAX_PARKING_DURATION)
+        parked_at.is_some_and(|time| time.elapsed() >= duration)
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = IdPrefix> {

@@ -1,23 +1,23 @@
 //! Polls the voters of parked records, and queues those records whose voters have a quorum again.
 //!
 //! A poll costs the same for any number of records, and sends neither bodies nor IDs. It is only a look-up
-//! while that shows that the voters are unreachable.
+//! while that shows that the voters are unreachable. Once it shows them again, a few small records need no probe.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RING_LENGTH};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, RING_LENGTH};
 use lumen_net::{Backoff, Priority};
-use lumen_quorum::{Rule, Voter, VoterHistory};
+use lumen_quorum::{Rule, Voter};
 use lumen_store::Store;
 use tokio::time::{sleep, timeout};
 
 use super::Writes;
 use super::dispatch::wait_for_retry;
 use super::grouping::{HolderGroup, OutgoingRecord, group_by_holders};
-use super::message::list_ballot_ranges;
-use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
+use super::message::{MAX_SHORT_BATCH_BYTES, list_ballot_ranges};
+use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
 
@@ -101,7 +101,7 @@ async fn poll_voters(
         (freshness, Priority::Poll),
         usize::MAX,
     )
-    .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
+    .map(|group| select_ids_with_quorum(writes, group, freshness, poll_timeout))
     .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
     .concat()
     .await;
@@ -113,6 +113,7 @@ async fn poll_voters(
 async fn select_ids_with_quorum(
     writes: &Writes,
     group: HolderGroup,
+    freshness: Freshness,
     poll_timeout: Duration,
 ) -> Vec<IdPrefix> {
     let mut ids = Vec::from_iter(group.records.iter().map(|record| record.id));
@@ -120,20 +121,29 @@ async fn select_ids_with_quorum(
         return Vec::new();
     };
     let voting = &writes.services.voting;
-    let hints = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
-    ids.retain(|id| {
-        suggests_quorum(
-            holders,
-            hints.get_expected_history(id.address()),
-            id.address(),
+    let max_wait = poll_timeout + get_saturation_margin(&writes.services);
+    let mut online_ids = select_ids_with_online_voters(writes, holders, &ids);
+    // The history may be outdated, and a holder without a quorum becomes `partial`.
+    ids.retain(|id| has_complete_holder(holders, id) || online_ids.binary_search(id).is_ok());
+    let is_awaited = ids.iter().any(|id| writes.queue.lock().is_awaited(id));
+    // A probe would search for each offline voter and then ask every holder, which only a fresh look-up justifies.
+    if freshness != Freshness::Fresh && online_ids.is_empty() && !ids.is_empty() {
+        wait_for_retry(writes, is_awaited, 1).await;
+        let _ = timeout(
+            max_wait,
+            voting.refresh_histories(&list_ballot_ranges(&ids)),
         )
-    });
+        .await;
+        online_ids = select_ids_with_online_voters(writes, holders, &ids);
+        ids.clone_from(&online_ids);
+    }
     if ids.is_empty() {
         return ids;
     }
-    let is_awaited = ids.iter().any(|id| writes.queue.lock().is_awaited(id));
     // In an overload, the quorum is late and not missing, and the probes cost as much as the attempt.
-    if writes.services.network.load().is_overloaded() {
+    if writes.services.network.load().is_overloaded()
+        || ids == online_ids && is_probe_redundant(writes, holders, &ids)
+    {
         wait_for_retry(writes, is_awaited, 1).await;
         return ids;
     }
@@ -142,28 +152,48 @@ async fn select_ids_with_quorum(
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
         Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)
     };
-    let max_wait = poll_timeout + get_saturation_margin(&writes.services);
     let _ = timeout(max_wait, voting.collect_votes(&mut tally, probe_voter)).await;
     let ranges = tally.list_decided_ranges();
     ids.retain(|id| ranges.iter().any(|range| range.contains(id.address())));
     ids
 }
 
-/// Whether the online `holders` include a quorum of `history`. That may be outdated, so a `complete`
-/// holder suffices too: one without a quorum becomes `partial`.
-fn suggests_quorum(holders: &Holders, history: &VoterHistory, address: Address) -> bool {
+/// Those of `ids` whose known voters have a quorum among the online `holders`.
+fn select_ids_with_online_voters(
+    writes: &Writes,
+    holders: &Holders,
+    ids: &[IdPrefix],
+) -> Vec<IdPrefix> {
+    let hints = (writes.services.voting).create_tally(Rule::Write, &list_ballot_ranges(ids));
     let find_incarnation = |voter: &Voter| {
-        let peer = holders
-            .peers
-            .iter()
-            .find(|it| it.peer_id() == voter.peer_id);
-        peer.map(|peer| peer.incarnation)
+        let mut peers = holders.peers.iter();
+        Some(peers.find(|it| it.peer_id() == voter.peer_id)?.incarnation)
     };
-    (holders.peers.iter()).any(|it| it.slice.get_state_at(address) == Some(ChunkState::Complete))
-        || !history.is_empty()
-            && history
-                .iter_configurations()
-                .all(|it| it.has_quorum(find_incarnation))
+    Vec::from_iter(ids.iter().copied().filter(|id| {
+        let history = hints.get_expected_history(id.address());
+        !history.is_empty()
+            && (history.iter_configurations()).all(|it| it.has_quorum(find_incarnation))
+    }))
+}
+
+fn has_complete_holder(holders: &Holders, id: &IdPrefix) -> bool {
+    let mut slices = holders.peers.iter().map(|peer| &peer.slice);
+    slices.any(|slice| slice.get_state_at(id.address()) == Some(ChunkState::Complete))
+}
+
+/// Whether `ids` fit one short request, which costs about what a probe does, and have been parked for so
+/// long that `holders` reflects the failure that parked them.
+fn is_probe_redundant(writes: &Writes, holders: &Holders, ids: &[IdPrefix]) -> bool {
+    let byte_count: usize = {
+        let index = writes.services.store.get_index();
+        let entries = ids.iter().filter_map(|id| index.get(id));
+        entries.map(|entry| Store::get_size_bound(&entry)).sum()
+    };
+    let copies = &writes.queue.lock().copies;
+    byte_count <= MAX_SHORT_BATCH_BYTES
+        && (ids.iter()).all(|id| {
+            copies.is_parked_for(id, MAX_RETRY_INTERVAL) && has_complete_holder(holders, id)
+        })
 }
 
 async fn enqueue_parked_records(writes: &Writes, ids: Vec<IdPrefix>) {

@@ -26,6 +26,7 @@ mod mock_holders;
 mod outdated_stores;
 mod overload;
 mod own_records;
+mod partition_costs;
 mod placement;
 mod reads;
 mod recheck;

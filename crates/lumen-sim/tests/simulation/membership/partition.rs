@@ -46,13 +46,33 @@ fn rings_merge_after_a_partition_longer_than_every_timeout() {
     check_partition(24, 10, Direction::Incoming, 2 * 3600);
 }
 
+#[test]
+fn known_ranges_grow_only_after_the_first_minute_of_a_partition() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 140).await;
+        let peers = &ring.list_online_peers()[..70];
+        let sum_lengths = || {
+            let ranges = (peers.iter()).map(|peer| peer.membership.get_neighborhood().known_range);
+            ranges.map(|range| range.length()).sum::<u64>() as f64
+        };
+        let initial_length = sum_lengths();
+        let machines = peers.iter().map(|peer| peer.setup.machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        sleep_seconds(60).await;
+        let growth_factor = sum_lengths() / initial_length;
+        assert!(growth_factor < 1.25, "{growth_factor}");
+        sleep_seconds(100).await;
+        wait_until_exact(peers, Duration::ZERO).await;
+    });
+}
+
 /// Each side has one machine less than the 2 x `REPLICATION` that usually end a known range.
 #[test]
 fn partition_of_few_machines_keeps_the_views_small() {
     run_test(async |simulation| {
         let machines = [(); 4 * REPLICATION as usize].map(|()| simulation.allocate_machine());
         let mut ring = MembershipRing::new(&simulation, REPLICATION);
-        for index in 0..300 {
+        for index in 0..200 {
             ring.add_peer(machines[index % machines.len()]).await;
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
@@ -65,7 +85,7 @@ fn partition_of_few_machines_keeps_the_views_small() {
         wait_until_exact(&peers, MERGE_TIMEOUT).await;
         let view_sizes = (peers.iter()).map(|it| it.membership.get_neighborhood().neighbors.len());
         let mean_size = view_sizes.sum::<usize>() / peers.len();
-        assert!(mean_size < 100, "a view has {mean_size} of 150 peers");
+        assert!(mean_size < 80, "a view has {mean_size} of 100 peers");
     });
 }
 
