@@ -31,6 +31,7 @@ The builds include the other work of that hour, above all the age limit of the q
 | D | 10 times for 20 s | 400; 65% | 50 s | 0 |
 | E: 456f4e5d | Halves | 250; 43% | 80 s | 1, untraced |
 | E | 10 times, and later no load | 250; 41% | No write stays pending | Not counted |
+| F: E, and [a slow minority does not count](bugs/slow-minority-refuses-writes.md) | 10 times for 20 s | 350; 68% | 10 s | 0 |
 
 At 5 times the load, the ring saved 44 to 62 of about 94 writes per second throughout, on a core that was 99 to 100% busy. By arithmetic from the idle and the normal load, its capacity was about 45.
 
@@ -61,4 +62,5 @@ At 60% they recover in time from no trigger, and the tests are expected failures
 - Batches that arrive at idle authors at the same moment are all admitted, because no backlog exists yet.
 - A backlog of verification or of the disk is not reported, unless it delays datagrams.
 - Timeouts still grow with the inferred queuing delay, and the outbox keeps its own limit on concurrent retries.
-- `hundredfold_burst_on_unequal_processors_ends_within_15_seconds` has little margin: its slowest write, from the burst's first seconds, takes 20 to 26 s of 30 (3 seeds).
+- `hundredfold_burst_on_unequal_processors_ends_within_15_seconds` has little margin: its slowest write takes 18 to 29.6 s of 30 (5 seeds). With a target of 80 ms instead of the present 65, 3 of those seeds left writes on 4 machines but unsaved. The slow write is untraced.
+- At 456f4e5d, `test_ring_recovers_from_a_burst` and `test_outboxes_drain_after_all_requests_have_stopped` still failed, in one run each, although scripts with the same steps passed. That is untraced.

@@ -14,7 +14,8 @@ use crate::services::Services;
 
 /// The disk is stalled once writes are in progress and none has ended for this long.
 const STALL_DURATION: Duration = Duration::from_secs(5);
-/// A peer that lacks processor time cannot tell whether the disk is at fault, so it waits this long.
+/// A write needs many turns on the processor, so this multiple of the wait for one is added.
+const CPU_DELAY_FACTOR: u32 = 30;
 const MAX_STALL_DURATION: Duration = Duration::from_mins(2);
 /// The most durable writes that occupy a disk thread at once; further ones wait without a thread.
 /// An executor needs more disk threads than this, so that reads end while writes are stalled.
@@ -58,8 +59,8 @@ impl DiskMonitor {
 
     /// When the disk counts as stalled if no write ends after `progress_time`.
     fn get_stall_time(&self, progress_time: Instant) -> Instant {
-        let shortage_time = self.load.get_cpu_shortage_time().unwrap_or(progress_time);
-        (progress_time.max(shortage_time) + STALL_DURATION).min(progress_time + MAX_STALL_DURATION)
+        progress_time
+            + MAX_STALL_DURATION.min(STALL_DURATION + CPU_DELAY_FACTOR * self.load.get_cpu_delay())
     }
 
     /// Counts a write as in progress until the result is dropped.
@@ -152,7 +153,7 @@ async fn write_that_waits_for_the_processor_is_no_stall() {
     let (monitor, started_at) = (DiskMonitor::new(Arc::default()), Instant::now());
     let _guards = monitor.start_write().await;
     let request = async {
-        for _ in 0..20 {
+        for _ in 0..9 {
             sleep(Duration::from_secs(2)).await;
             monitor.load.add_receive_delay(Duration::from_millis(500));
             assert!(monitor.find_problem().is_none());
@@ -162,7 +163,7 @@ async fn write_that_waits_for_the_processor_is_no_stall() {
     assert!(monitor.limit_stall(STALL_DURATION, request).await.is_err());
     assert_eq!(
         started_at.elapsed(),
-        Duration::from_secs(40) + STALL_DURATION
+        Duration::from_secs(15) + STALL_DURATION
     );
     assert!(monitor.find_problem().is_some());
 }

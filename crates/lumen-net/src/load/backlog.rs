@@ -22,6 +22,12 @@ pub const MIN_SHORTAGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_REPORT_COUNT: usize = 16;
 /// The reports that count toward the backlog of the ring, in descending order.
 const RANKS: Range<usize> = 1..4;
+/// Unless own writes are slow, the backlog of the ring is at most this multiple of the median report.
+const MAX_MEDIAN_FACTOR: u32 = 6;
+/// Own writes are slow while a request has run for this long, which exceeds a hedge around one slow peer.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(1000);
+/// They are also slow after this many slow requests in a row, for [`REPORT_LIFETIME`].
+const MIN_SLOW_REQUEST_COUNT: usize = 2;
 /// A peer counts as busy for this long after its report.
 const BUSY_DURATION: Duration = Duration::from_secs(3);
 /// A reported backlog falls to zero in this time. An author of few writes hears little between them.
@@ -39,6 +45,10 @@ pub(super) struct Backlogs {
     own_peak: Option<(Instant, Duration)>,
     /// The latest report of each peer, newest first.
     reports: VecDeque<BacklogReport>,
+    /// The end of the latest request, if it was slow, and the number of slow ones in a row.
+    slow_requests: Option<(Instant, usize)>,
+    /// When the running requests started, in ascending order.
+    request_times: VecDeque<Instant>,
 }
 
 impl Backlogs {
@@ -64,6 +74,19 @@ impl Backlogs {
         });
     }
 
+    /// Records the start of a client's write request.
+    pub fn start_request(&mut self, now: Instant) {
+        self.request_times.push_back(now);
+    }
+
+    pub fn finish_request(&mut self, now: Instant, started_at: Instant, is_slow: bool) {
+        if let Ok(index) = self.request_times.binary_search(&started_at) {
+            self.request_times.remove(index);
+        }
+        let earlier_count = self.slow_requests.map_or(0, |(_, count)| count);
+        self.slow_requests = is_slow.then_some((now, earlier_count + 1));
+    }
+
     pub fn is_peer_busy(&self, now: Instant, peer_id: &PeerId) -> bool {
         self.reports.iter().any(|report| {
             report.peer_id == *peer_id
@@ -72,9 +95,23 @@ impl Backlogs {
         })
     }
 
-    /// The backlog of the busiest contacts. It omits the longest, because a quorum does not wait for one
-    /// slow peer. A mean would miss an overload of only the public peers, which most writes need.
+    /// The backlog that paces writes. A slow minority counts only if own writes show that they need it.
     pub fn get_ring_backlog(&self, now: Instant) -> Duration {
+        let were_writes_slow = self.slow_requests.is_some_and(|(ended_at, count)| {
+            count >= MIN_SLOW_REQUEST_COUNT && now - ended_at < REPORT_LIFETIME
+        });
+        let is_stalled =
+            (self.request_times.front()).is_some_and(|time| now - *time >= MIN_STALL_DURATION);
+        self.summarize_reports(now, were_writes_slow || is_stalled)
+    }
+
+    /// Whether the ring is overloaded by the reports alone. Packet loss also makes own writes slow.
+    pub fn has_broad_overload(&self, now: Instant) -> bool {
+        self.summarize_reports(now, false) > MAX_NORMAL_BACKLOG
+    }
+
+    /// The backlog of the busiest contacts, because a mean would miss an overload of the public peers.
+    fn summarize_reports(&self, now: Instant, includes_minority: bool) -> Duration {
         let mut backlogs = [Duration::ZERO; MAX_REPORT_COUNT];
         for (backlog, report) in backlogs.iter_mut().zip(&self.reports) {
             if !report.backlog.is_zero() {
@@ -84,7 +121,13 @@ impl Backlogs {
             }
         }
         backlogs.sort_unstable_by_key(|backlog| Reverse(*backlog));
-        backlogs[RANKS].iter().sum::<Duration>() / RANKS.len() as u32
+        let backlog = backlogs[RANKS].iter().sum::<Duration>() / RANKS.len() as u32;
+        let report_count =
+            (self.reports).partition_point(|it| now - it.received_at < REPORT_LIFETIME);
+        match includes_minority {
+            true => backlog,
+            false => backlog.min(MAX_MEDIAN_FACTOR * backlogs[report_count / 2]),
+        }
     }
 }
 
@@ -111,12 +154,25 @@ mod tests {
     }
 
     #[test]
-    fn backlog_of_a_minority_counts_until_its_reports_expire() {
+    fn backlog_of_a_minority_counts_in_a_busy_ring_until_its_reports_expire() {
         let now = Instant::now();
-        let backlogs = create_backlogs(now, &[900, 0, 0, 0, 900, 0, 0, 0, 900, 0, 0, 0]);
+        let backlogs = create_backlogs(now, &[900, 100, 100, 100].repeat(4));
         assert_eq!(backlogs.get_ring_backlog(now), Duration::from_millis(600));
         let expired_at = now + REPORT_LIFETIME;
         assert_eq!(backlogs.get_ring_backlog(expired_at), Duration::ZERO);
+    }
+
+    #[test]
+    fn backlog_of_a_minority_among_idle_peers_counts_only_while_writes_are_slow() {
+        let now = Instant::now();
+        let mut backlogs = create_backlogs(now, &[900, 900, 900, 900, 0, 0, 0, 0, 0]);
+        for (is_slow, expected_ms) in [(true, 0), (true, 900), (false, 0)] {
+            backlogs.finish_request(now, now, is_slow);
+            assert_eq!(backlogs.get_ring_backlog(now).as_millis(), expected_ms);
+        }
+        backlogs.start_request(now);
+        assert!(backlogs.get_ring_backlog(now + MIN_STALL_DURATION) > MAX_NORMAL_BACKLOG);
+        assert!(!backlogs.has_broad_overload(now + MIN_STALL_DURATION));
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Priority {
         match self {
             Self::Write => 0.25,
             Self::Poll | Self::CatchUp => 0.125,
-            Self::Request => 0.08,
+            Self::Request => 0.065,
             Self::Maintenance | Self::Listing => 0.0625,
         }
     }
@@ -108,6 +108,12 @@ impl Priority {
             Self::Poll | Self::Maintenance | Self::Listing => 16.0,
         }
     }
+}
+
+/// 1 if work of `cost` tokens has ended in time after `duration`, and otherwise less.
+pub(super) fn compute_timeliness(cost: usize, duration: Duration) -> f64 {
+    let timely_seconds = MAX_TIMELY_SECONDS + TIMELY_SECONDS_PER_TOKEN * cost as f64;
+    (timely_seconds / duration.as_secs_f64()).min(1.0)
 }
 
 struct AdmissionBucket {
@@ -270,8 +276,7 @@ impl LoadController {
 
     /// Also cancels a debt, so a large batch holds back other work only while it runs.
     pub fn finish_work(&mut self, priority: Priority, cost: usize, duration: Duration) {
-        let timely_seconds = MAX_TIMELY_SECONDS + TIMELY_SECONDS_PER_TOKEN * cost as f64;
-        let timeliness = (timely_seconds / duration.as_secs_f64()).min(1.0);
+        let timeliness = compute_timeliness(cost, duration);
         let mut max_gain = TOKENS_PER_COMPLETION;
         if priority == Priority::Request {
             max_gain = TOKENS_PER_REQUEST_COMPLETION;

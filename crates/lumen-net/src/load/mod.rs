@@ -14,12 +14,13 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use self::backlog::{Backlogs, MAX_NORMAL_BACKLOG, MIN_SHORTAGE_DELAY};
-use self::controller::LoadController;
 pub use self::controller::Priority;
+use self::controller::{LoadController, compute_timeliness};
 pub use self::retry_budget::{Backoff, RetryBudget, RetryClass};
 
 /// A waiting task notices the end of a delay within this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const CPU_SHORTAGE_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct WaitQueue {
@@ -33,7 +34,8 @@ pub struct Load {
     controller: Mutex<LoadController>,
     queues: [WaitQueue; Priority::ALL.len()],
     backlogs: Mutex<Backlogs>,
-    cpu_shortage_time: Mutex<Option<Instant>>,
+    /// The longest recent wait for the processor, with its end.
+    cpu_shortage: Mutex<Option<(Instant, Duration)>>,
     retry_budget: Arc<RetryBudget>,
     /// For each [`RetryClass`], held by the task that has waited longest for the budget.
     retry_queues: [tokio::sync::Mutex<()>; 2],
@@ -51,7 +53,7 @@ impl Load {
             controller: Mutex::new(LoadController::new(Instant::now())),
             queues: Default::default(),
             backlogs: Mutex::default(),
-            cpu_shortage_time: Mutex::default(),
+            cpu_shortage: Mutex::default(),
             retry_budget,
             retry_queues: Default::default(),
         }
@@ -89,7 +91,7 @@ impl Load {
     pub fn add_peer_backlog(&self, peer_id: PeerId, backlog: Duration) {
         let (backlogs, now) = (&mut *self.backlogs.lock(), Instant::now());
         backlogs.add_report(now, peer_id, backlog);
-        if backlog > MAX_NORMAL_BACKLOG && backlogs.get_ring_backlog(now) > MAX_NORMAL_BACKLOG {
+        if backlog > MAX_NORMAL_BACKLOG && backlogs.has_broad_overload(now) {
             self.retry_budget.record_overload(now);
         }
     }
@@ -100,7 +102,7 @@ impl Load {
         self.backlogs.lock().add_own_sample(now, delay);
         self.detect_cpu_shortage(delay);
         if delay > MAX_NORMAL_BACKLOG {
-            self.retry_budget.record_overload(now);
+            self.retry_budget.record_own_backlog(now);
         }
     }
 
@@ -120,12 +122,15 @@ impl Load {
         let _head = queue.head.lock().await;
         loop {
             let Err(delay) = self.lock_controller().try_start_work(priority, cost) else {
-                let load = self.clone();
+                let (load, started_at) = (self.clone(), Instant::now());
+                if priority == Priority::Request {
+                    self.backlogs.lock().start_request(started_at);
+                }
                 return LoadPermit {
                     load,
                     priority,
                     cost,
-                    started_at: Instant::now(),
+                    started_at,
                 };
             };
             // A timer of under a millisecond may not advance a simulated clock.
@@ -183,14 +188,16 @@ impl Load {
     }
 
     fn detect_cpu_shortage(&self, delay: Duration) {
-        if delay >= MIN_SHORTAGE_DELAY {
-            *self.cpu_shortage_time.lock() = Some(Instant::now());
+        if delay >= MIN_SHORTAGE_DELAY && delay >= self.get_cpu_delay() {
+            *self.cpu_shortage.lock() = Some((Instant::now(), delay));
         }
     }
 
-    /// When a datagram or a timer last had to wait for the processor.
-    pub fn get_cpu_shortage_time(&self) -> Option<Instant> {
-        *self.cpu_shortage_time.lock()
+    /// The longest recent wait of a datagram or a timer for the processor; zero without a shortage.
+    pub fn get_cpu_delay(&self) -> Duration {
+        let shortage =
+            (*self.cpu_shortage.lock()).filter(|(time, _)| time.elapsed() < CPU_SHORTAGE_LIFETIME);
+        shortage.map_or(Duration::ZERO, |(_, delay)| delay)
     }
 
     pub(crate) fn get_queuing_delay(&self) -> Duration {
@@ -221,11 +228,12 @@ pub struct LoadPermit {
 
 impl Drop for LoadPermit {
     fn drop(&mut self) {
-        self.load.lock_controller().finish_work(
-            self.priority,
-            self.cost,
-            self.started_at.elapsed(),
-        );
+        let duration = self.started_at.elapsed();
+        if self.priority == Priority::Request {
+            let is_slow = compute_timeliness(self.cost, duration) < 1.0;
+            (self.load.backlogs.lock()).finish_request(Instant::now(), self.started_at, is_slow);
+        }
+        (self.load.lock_controller()).finish_work(self.priority, self.cost, duration);
         (self.load.queues[self.priority as usize].work_finished).notify_one();
     }
 }

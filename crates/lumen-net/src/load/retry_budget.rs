@@ -33,6 +33,8 @@ struct TokenBucket {
     token_count: f64,
     updated_at: Instant,
     overloaded_until: Instant,
+    /// The own backlog makes no retry dearer, because the retry adds to the backlog of its receiver.
+    backlogged_until: Instant,
 }
 
 impl TokenBucket {
@@ -54,6 +56,7 @@ impl RetryBudget {
             token_count: MAX_TOKEN_COUNT,
             updated_at: now,
             overloaded_until: now,
+            backlogged_until: now,
         }))
     }
 
@@ -79,11 +82,16 @@ impl RetryBudget {
 
     /// Whether this peer or its contacts have recently had a backlog.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.0.lock().overloaded_until
+        let bucket = self.0.lock();
+        now < bucket.overloaded_until.max(bucket.backlogged_until)
     }
 
     pub(super) fn add_response(&self, now: Instant) {
         self.0.lock().add_tokens(now, TOKENS_PER_RESPONSE);
+    }
+
+    pub(super) fn record_own_backlog(&self, now: Instant) {
+        self.0.lock().backlogged_until = now + OVERLOAD_DURATION;
     }
 
     pub(super) fn record_overload(&self, now: Instant) {

@@ -60,8 +60,9 @@ async fn batch_waits_for_the_end_of_a_backlog_and_is_refused_if_that_lasts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn own_backlog_refuses_no_batch() {
+async fn own_backlog_refuses_no_batch_and_no_retry() {
     let load = Arc::<Load>::default();
     load.add_receive_delay(Duration::from_secs(2));
     assert!(load.admit_request(1000, Duration::ZERO, || 0).await.is_ok());
+    assert!((0..100).all(|_| load.try_retry(RetryClass::Foreground, 1)));
 }

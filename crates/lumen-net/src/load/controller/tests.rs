@@ -145,14 +145,14 @@ fn count_started_requests(backlog_ms: u64, cost: usize, duration: Duration) -> u
 #[test]
 fn author_of_few_records_starts_fewer_as_the_backlog_grows() {
     let slow_duration = Duration::from_secs(5);
-    let counts = [320, 640, 1280].map(|ms| count_started_requests(ms, 1, slow_duration));
+    let counts = [260, 520, 1040].map(|ms| count_started_requests(ms, 1, slow_duration));
     assert_eq!(counts, [7, 2, 1]);
 }
 
 #[test]
 fn idle_author_starts_no_batch_in_an_overload() {
     assert_eq!(count_started_requests(150, 10, ROUND_TRIP), 0);
-    assert_eq!(count_started_requests(70, 10, ROUND_TRIP), 1000);
+    assert_eq!(count_started_requests(60, 10, ROUND_TRIP), 1000);
 }
 
 #[test]

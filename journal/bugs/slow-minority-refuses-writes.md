@@ -1,0 +1,14 @@
+# Two or three slow peers made a healthy author refuse writes
+
+**Found by** the testers of answers and of the network, both models, within an hour of [admission by backlog](../admission-by-backlog.md).
+
+**Symptom.** With 3 of 10 peers stopped most of the time, an author saved 23 writes instead of 318, and refused 10. Beside such peers, or with a backlog of its own, a home with packet loss stopped retransmitting, and misses took 20 s.
+
+**Cause.** The ring's backlog omitted only the longest report, although a quorum can omit 4 of 9 voters. That backlog, or the own one, also made every retry cost 5 tokens.
+
+**Fix.** The backlog is at most 6 times the median report, unless an own request has run for 1 s or the last two were slow. Retries cost more only by that bounded value, and not by the own backlog.
+
+**Tests.** `backlog_of_a_minority_among_idle_peers_counts_only_while_writes_are_slow` and `own_backlog_refuses_no_batch_and_no_retry`.
+Real, with a first form of the fix: beside 2 and 3 slow peers of 12, 852 and 789 writes were saved and none refused, against 648 and 534 with refusals.
+
+**Cost.** An overload of a minority is noticed a second later. The target for requests fell from 80 to 65 ms to make up for that, and a simulated tenfold overload saves 961 writes instead of 1,089.
