@@ -13,6 +13,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 pub const TICK: Duration = Duration::from_millis(1024);
 
 thread_local! {
+    // Clippy overlooks the `const` on Windows.
+    #[allow(clippy::missing_const_for_thread_local)]
     static ORIGIN: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 

@@ -78,6 +78,8 @@ struct LinkState {
     peer_id: PeerId,
     is_validated: bool,
     has_received_packet: bool,
+    /// Whether packets of other peers than `peer_id` have arrived, whose routes may use the link.
+    is_shared: bool,
     /// The bytes that may be sent before validation.
     allowance_bytes: i64,
     challenge_backoff: AttemptBackoff,
@@ -187,6 +189,7 @@ impl LinkTable {
             // Anyone can replay a packet over a new incoming connection.
             is_validated: matches!(link, Link::TcpOutgoing(_)),
             has_received_packet: false,
+            is_shared: false,
             allowance_bytes: 0,
             challenge_backoff: AttemptBackoff::default(),
             unanswered_token: None,
@@ -205,8 +208,16 @@ impl LinkTable {
         state
     }
 
-    pub fn remove_link(&mut self, link: Link) -> Option<PeerId> {
-        Some(self.states.remove(&link)?.peer_id)
+    /// Records that a route to `peer_id` may use `link`.
+    pub fn add_route(&mut self, link: Link, peer_id: PeerId) {
+        if let Some(state) = self.states.get_mut(&link) {
+            state.is_shared |= state.peer_id != peer_id;
+        }
+    }
+
+    /// Returns the link's peer, and whether routes to others may use it too.
+    pub fn remove_link(&mut self, link: Link) -> Option<(PeerId, bool)> {
+        (self.states.remove(&link)).map(|state| (state.peer_id, state.is_shared))
     }
 
     /// Records that `link` delivered a packet of a peer or a relay.

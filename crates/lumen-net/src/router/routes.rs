@@ -236,6 +236,7 @@ impl Router {
     /// Records a packet on `route`, which replaces the selected one if that is worse, silent or not
     /// validated. Only a validated route does, so a replay from another source diverts nothing.
     pub(super) fn record_arrival(&mut self, now: Instant, peer_id: PeerId, route: Route) {
+        self.links.add_route(route.link(), peer_id);
         let other_selection = (self.get_route(now, peer_id)).filter(|selected| *selected != route);
         let [is_validated, is_selection_validated] = other_selection
             .map_or([false; 2], |selected| {
@@ -275,10 +276,16 @@ impl Router {
 
     /// Forgets the routes over a TCP connection that has closed or could not be established.
     pub fn handle_link_closed(&mut self, link: Link) {
-        if self.links.remove_link(link).is_some() {
-            for peer in self.peers.values_mut() {
-                peer.selection.take_if(|(route, _)| route.link() == link);
+        let forget_route = |peer: &mut PeerRoutes| {
+            peer.selection.take_if(|(route, _)| route.link() == link);
+        };
+        // A busy peer closes thousands of links per second, and its table has thousands of peers.
+        match self.links.remove_link(link) {
+            Some((_, true)) => self.peers.values_mut().for_each(forget_route),
+            Some((peer_id, false)) => {
+                (self.peers.get_mut(&peer_id.into()).into_iter()).for_each(forget_route)
             }
+            None => {}
         }
     }
 
