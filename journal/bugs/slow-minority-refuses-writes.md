@@ -12,3 +12,7 @@
 Real, with a first form of the fix: beside 2 and 3 slow peers of 12, 852 and 789 writes were saved and none refused, against 648 and 534 with refusals.
 
 **Cost.** An overload of a minority is noticed a second later. The target for requests fell from 80 to 65 ms to make up for that, and a simulated tenfold overload saves 961 writes instead of 1,089.
+
+**Still open** (real, one run each, 3 slow peers). Single writes are as before the change: 370 saved and none refused. But an own request that is slow for another reason makes the minority count.
+Of 95 concurrent batches of 200 records, 7 were refused, and so were 2 of 91 writes from a home with 25% loss (`known_issue_one_slow_batch_beside_a_slow_minority_refuses_the_next`).
+A slow home with 20% loss no longer gets `unavailable`, but its misses still take up to 18 s instead of 2. That is untraced.

@@ -66,3 +66,26 @@ async fn own_backlog_refuses_no_batch_and_no_retry() {
     assert!(load.admit_request(1000, Duration::ZERO, || 0).await.is_ok());
     assert!((0..100).all(|_| load.try_retry(RetryClass::Foreground, 1)));
 }
+
+/// One batch waits for a slow holder, although the other peers are a quorum.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the second batch is refused")]
+async fn known_issue_one_slow_batch_beside_a_slow_minority_refuses_the_next() {
+    let load = Arc::<Load>::default();
+    let report_backlogs = async {
+        for _ in 0..10 {
+            for (number, backlog_ms) in (0..).zip([900, 900, 900, 0, 0, 0, 0, 0, 0]) {
+                load.add_peer_backlog(PeerId([number; 32]), Duration::from_millis(backlog_ms));
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let permit = load.admit_request(200, MAX_WAIT, || 0).await;
+    let first_batch = async {
+        sleep(Duration::from_secs(3)).await;
+        drop(permit);
+    };
+    let second_batch = load.admit_request(200, MAX_WAIT, || 0);
+    let ((), (), admission) = tokio::join!(report_backlogs, first_batch, second_batch);
+    assert!(admission.is_ok(), "the second batch is refused");
+}
