@@ -11,6 +11,7 @@
 
 **Fix.** An attempt that no poll has caused resets the delay, and the polls skip empty quarters.
 
-**Tests.** `attempts_without_a_quorum_do_not_prolong_the_delay_after_a_heal` and `pending_writes_in_one_part_of_the_ring_are_saved_at_the_first_poll_after_the_heal`.
+**Tests.** `attempts_without_a_quorum_do_not_prolong_the_delay_after_a_heal` and `pending_writes_in_one_part_of_the_ring_are_saved_at_the_first_poll_after_the_heal` each fail without their half.
+In the partition of 25 hours, the last attempt then came 12 s after the heal. That run differs from the failing one long before the heal, so it alone proves little.
 
 **Cost.** An author whose pending writes are all in one quarter polls every 10 s instead of every 40 s, like one with writes in every quarter.
