@@ -1,4 +1,4 @@
-# Review of the changed tests from 46f1603d to 35485ba3
+# Review of the changed tests from 46f1603d to 60e6799f
 
 The reviewer, a model that wrote none of the changes, read every hunk that changes an existing test or the simulator, except the import's, of which it read one. Its own changes, under "Restored", have had no second reader. All figures are from simulation.
 
@@ -8,6 +8,7 @@ The reviewer, a model that wrote none of the changes, read every hunk that chang
 |---|---|---|
 | `no_record_is_sent_to_a_peer_without_room` | Each restarted peer had to use all its room within 20 s, and then only all together half of it. The stated reason was wrong: the peer did lack records of its essential range, but had chosen sources that lacked them too. The old form fails on 4 of 7 seeds for that. | Each must use all its room, within 180 s more. That holds on 12 of 12 seeds. The bound on the bytes, twice the room that was used, is stricter than the old one. |
 | The misbehaving holder of `behaviors.rs` | Its response to `Get` had no ballot, also at 46f1603d, so the reader could not decode it and never checked the record. | It is well-formed, and the two tests of invalid records assert that it was requested. The one of future records fails without the reader's check. |
+| `all_holders_of_an_address_leave_at_once_…` | Only the last joiner could lack records of its earlier slice until gossip. When the third last did too, every peer was excused for each record that it lacked at the save, which hid lost pushes. | Only the last 5 joiners are excused, who start about a second before the save. That is still weaker by 4 peers; why the news of a join came later was not traced. The gained ranges, which are the test's subject, were never excused. |
 
 ## Still weaker
 
