@@ -651,6 +651,17 @@ fn known_issue_edited_private_row_with_a_public_serial_number_is_reported_as_dro
 }
 
 #[test]
+#[should_panic(expected = "the row is public")]
+fn known_issue_public_row_whose_flag_changes_in_another_file_is_reported_as_dropped() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "occurrenceID,species,sensitive\n151234002,Eagle,no\n";
+    peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+    let table = "occurrenceID,species,sensitive\n151234002,Eagle,yes\n151234003,Coot,no\n";
+    let notes = peer.assert_counts("b.csv --dataset b --private-rows drop", table, [1, 0]);
+    assert!(!notes.contains("Dropped: 1"), "the row is public");
+}
+
+#[test]
 #[should_panic(expected = "is_complete: true")]
 fn known_issue_serial_numbers_that_all_start_with_a_date_identify_no_withheld_row() {
     let mut peer = MemoryPeer::new().unwrap();

@@ -203,6 +203,24 @@ fn packet_loss_and_slow_disks_of_holders_refuse_no_write() {
 }
 
 #[test]
+#[should_panic(expected = "packet loss has failed reads")]
+fn known_issue_heavy_packet_loss_empties_the_retry_budget() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(10).await;
+        simulation.network().set_packet_faults(PacketFaults {
+            loss_probability: 0.4,
+            ..PacketFaults::default()
+        });
+        let mut unavailable_count = 0;
+        for record in simulation.create_records(100, 10) {
+            let result = peers[0].peer().read_record(record.id()).await;
+            unavailable_count += usize::from(result != Err(lumen_peer::reads::ReadError::NotFound));
+        }
+        assert_eq!(unavailable_count, 0, "packet loss has failed reads");
+    });
+}
+
+#[test]
 fn writes_of_an_isolated_author_stay_pending_and_are_not_refused() {
     run_simulation(2, async |simulation| {
         let peers = simulation.add_peers(10).await;
