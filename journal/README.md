@@ -14,7 +14,8 @@ time, so its figures may be outdated. The [manual](../docs/architecture.md) desc
 | Every figure is measured behind NAT, and public peers forward for the others. | [home-network](home-network.md), [nat-transport](nat-transport.md) |
 | Short requests need no connection. | [exchanges](exchanges.md), [datagram-budget](datagram-budget.md) |
 | A peer knows only its neighborhood exactly. | [neighborhood](neighborhood.md), [membership-budget](membership-budget.md) |
-| One controller paces all work by queuing delay. | [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |
+| Peers report their backlog, one controller paces all work, and all retries share one budget. | [admission-by-backlog](admission-by-backlog.md), [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |
+| A peer's cost follows its wake-ups and packets, because its caches are cold. | [idle-wake-ups](idle-wake-ups.md), [datagram-path](datagram-path.md), [router-steady-cost](router-steady-cost.md), [cost-of-membership](cost-of-membership.md), [cost-of-a-read](cost-of-a-read.md), [cost-of-a-write-on-cold-caches](cost-of-a-write-on-cold-caches.md), [allocators-and-linking](allocators-and-linking.md) |
 | The store is an own append-only log. | [store-log-format](store-log-format.md) |
 | An author withdraws a record by another record at the same address. | [retractions](retractions.md) |
 | A recovery names the lineages that it replaces, and no timeout decides that. | [replaced-lineages](replaced-lineages.md) |
@@ -54,7 +55,7 @@ These entries describe mechanisms or figures that are **gone**.
 | Platforms and source | [platforms](platforms.md), [module-structure](module-structure.md) |
 | Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-remaining-faults](import-remaining-faults.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [concurrent-listings](concurrent-listings.md), [corrections-and-current-sets](corrections-and-current-sets.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
 | Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
-| Large runs | [emulation-cost](emulation-cost.md), [full-stores](full-stores.md), [archive-loader](archive-loader.md) |
+| Large runs | [second-run-of-40000-peers](second-run-of-40000-peers.md), [emulation-cost](emulation-cost.md), [full-stores](full-stores.md), [archive-loader](archive-loader.md) |
 
 ## Checks and reviews
 
