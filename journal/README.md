@@ -15,7 +15,7 @@ time, so its figures may be outdated. The [manual](../docs/architecture.md) desc
 | Short requests need no connection. | [exchanges](exchanges.md), [datagram-budget](datagram-budget.md) |
 | A peer knows only its neighborhood exactly. | [neighborhood](neighborhood.md), [membership-budget](membership-budget.md) |
 | Peers report their backlog, one controller paces all work, and all retries share one budget. | [admission-by-backlog](admission-by-backlog.md), [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |
-| A peer's cost follows its wake-ups and packets, because its caches are cold. | [idle-wake-ups](idle-wake-ups.md), [datagram-path](datagram-path.md), [router-steady-cost](router-steady-cost.md), [cost-of-membership](cost-of-membership.md), [cost-of-a-read](cost-of-a-read.md), [cost-of-a-write-on-cold-caches](cost-of-a-write-on-cold-caches.md), [allocators-and-linking](allocators-and-linking.md) |
+| A peer's cost follows its wake-ups and packets, because its caches are cold. | [idle-wake-ups](idle-wake-ups.md), [datagram-path](datagram-path.md), [router-steady-cost](router-steady-cost.md), [cost-of-membership](cost-of-membership.md), [cost-of-a-read](cost-of-a-read.md), [cost-of-a-partition](cost-of-a-partition.md), [cost-of-a-write-on-cold-caches](cost-of-a-write-on-cold-caches.md), [allocators-and-linking](allocators-and-linking.md) |
 | The store is an own append-only log. | [store-log-format](store-log-format.md) |
 | An author withdraws a record by another record at the same address. | [retractions](retractions.md) |
 | A recovery names the lineages that it replaces, and no timeout decides that. | [replaced-lineages](replaced-lineages.md) |
@@ -35,6 +35,7 @@ These entries describe mechanisms or figures that are **gone**.
 | The checker's exception: in part [checker-for-absence](checker-for-absence.md), [exception-review](exception-review.md) | [strict-checker](strict-checker.md) |
 | Similar rows in an import: in part [import-duplicates](import-duplicates.md) | [import-datasets](import-datasets.md) |
 | The links between neighbors: in part [join-cost](join-cost.md) | [skip-graph](skip-graph.md) |
+| Admission by inferred queuing delay: in part [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) | [admission-by-backlog](admission-by-backlog.md) |
 | Admission without pacing of background work: [overload](overload.md) | [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |
 | Connections and relays by iroh: in part [transport](transport.md), [relay](relay.md) | [nat-transport](nat-transport.md) |
 | Figures without NAT or voters: [baseline](baseline.md), [all-public-catch-up](all-public-catch-up.md), [all-public-scale](all-public-scale.md), [real-scale-runs](real-scale-runs.md), [rehearsal](rehearsal.md), [scale-of-release-0.2.0](scale-of-release-0.2.0.md) | [Performance](../docs/performance.md), [Scale](../docs/scale.md) |
@@ -62,4 +63,4 @@ These entries describe mechanisms or figures that are **gone**.
 | Kind | Entries |
 |---|---|
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [retraction-fault-test](retraction-fault-test.md), [release-0.3.0-scripts-and-upgrades](release-0.3.0-scripts-and-upgrades.md), [release-0.3.0-check](release-0.3.0-check.md) |
-| Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [test-change-review-10](test-change-review-10.md), [test-change-review-11](test-change-review-11.md), [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
+| Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [test-change-review-10](test-change-review-10.md), [test-change-review-11](test-change-review-11.md), [test-change-review-12](test-change-review-12.md), [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
