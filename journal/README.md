@@ -15,7 +15,7 @@ time, so its figures may be outdated. The [manual](../docs/architecture.md) desc
 | Short requests need no connection. | [exchanges](exchanges.md), [datagram-budget](datagram-budget.md) |
 | A peer knows only its neighborhood exactly. | [neighborhood](neighborhood.md), [membership-budget](membership-budget.md) |
 | Peers report their backlog, one controller paces all work, and all retries share one budget. | [admission-by-backlog](admission-by-backlog.md), [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |
-| A peer's cost follows its wake-ups and packets, because its caches are cold. | [idle-wake-ups](idle-wake-ups.md), [datagram-path](datagram-path.md), [router-steady-cost](router-steady-cost.md), [cost-of-membership](cost-of-membership.md), [cost-of-a-read](cost-of-a-read.md), [cost-of-a-partition](cost-of-a-partition.md), [cost-of-a-write-on-cold-caches](cost-of-a-write-on-cold-caches.md), [allocators-and-linking](allocators-and-linking.md) |
+| A peer's cost follows its wake-ups and packets, because its caches are cold. | [cost-of-a-peer](cost-of-a-peer.md), [idle-wake-ups](idle-wake-ups.md), [datagram-path](datagram-path.md), [router-steady-cost](router-steady-cost.md), [cost-of-membership](cost-of-membership.md), [cost-of-a-read](cost-of-a-read.md), [cost-of-a-partition](cost-of-a-partition.md), [cost-of-a-write-on-cold-caches](cost-of-a-write-on-cold-caches.md), [allocators-and-linking](allocators-and-linking.md) |
 | The store is an own append-only log. | [store-log-format](store-log-format.md) |
 | An author withdraws a record by another record at the same address. | [retractions](retractions.md) |
 | A recovery names the lineages that it replaces, and no timeout decides that. | [replaced-lineages](replaced-lineages.md) |
