@@ -39,3 +39,38 @@ They showed three things that no local ring had:
 
 The first try, at 46167322, took 105 joins per second through the founder's ticket, as the first run had. After about 11,000 peers the founder [stopped for good](bugs/closed-link-scans-all-peers.md), and I ended the run.
 The second try has the same build. Its hubs joined first, and the other machines then used 15 tickets of the hubs' peers, at 125 joins per second. So it does not show that one peer's ticket suffices.
+
+## The answers
+
+Real processes, one run each. [Where the time goes](where-the-time-goes.md#among-40000-peers-46167322) has the tables. The machines were other ones, so not all of a difference is the code's.
+
+| Measure | 87693004 | 46167322 | Target |
+|---|---|---|---|
+| Lost or denied records | 0 | 0 | 0 |
+| Returns: p50; p99 | 1.4; 9.9 s | 1.03; 3.8 s | 0.9; 2 s |
+| Writes saved in time, outside the partition | 95.3% | 98.4% | 99.9% |
+| Write p99; read p99, in the worst 10 s before any failure | 2.4; 1.4 s | 0.77; 0.86 s | 0.6 s |
+| Read p50 before any failure | 0.30 s | 0.37 s, with a quorum | |
+| From the heal until the p99 is under 1.5 s | 100 s | 50 s | 30 s |
+| Writes that were not on 4 machines in time, refused ones included | 17,131 | 14,947 | |
+| New peers without a slice after 60 s | 30 | 0 | 0 |
+| Violations | 2,463 | 529 | 0 |
+
+1. **The tail is still the shared core's,** and a new one in the checks. Every target of speed is missed.
+2. **The partition still nearly saturates the processors, but the overload ends.** Its price is refusals: 24,740 writes, half of them after the heal. The checker counts them once per shard, which gives 512 violations.
+   12 writes were pending over 60 s after the heal, and 5 stored ones missed their 4 copies.
+3. **The rules of 0.4.0 held.** All 38,000 surviving peers were complete at the end. `lumen recover` inspected the ring in 42 s and found nothing to do, so a recovery has not run at this size.
+
+From 210 to 240 s, some address had no complete holder, as in the rehearsals. That is untraced.
+
+Later commits were not in this run: [the cuts for partitions](cost-of-a-partition.md), [the slow minority](bugs/slow-minority-refuses-writes.md), [the polls after a heal](bugs/pending-writes-wait-a-minute-after-a-heal.md) and the founder's scan.
+
+## What stands in the way
+
+- **The median:** a return computes for 270 ms on a core that is 41% busy, after 500 ms of round trips. Verification is about a third of that CPU time, by a profile of a rehearsal; the rest is flat.
+- **The p99:** 80 peers per core leave some machines 80 to 90% busy after a loss. Half of the normal load's busy time remains when the peers are idle, much of it the emulation, the status polls and the machines' own services.
+- **Writes saved:** a partition triples a peer's CPU time, from 0.28% to 0.9% of a core. Until that falls, admission must refuse.
+
+## Cost
+
+The rehearsals took 42 core-hours, and the large cluster about 400, of which about 115 were its start and the ring that did not form.

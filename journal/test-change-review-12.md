@@ -46,3 +46,8 @@ The reviewer, a model that wrote none of the changes, read every hunk that chang
 
 `failures_are_repaired_only_where_an_address_lacks_holders` failed once, on an unpublished tree based on 1fe2288b. With its kills delayed by 0 to 15 s, 20 of 20 runs passed.
 The last slice grew after 667 to 672 s of the 700 s that it allows, most of which is the grace period. So anything that restarts that period 30 s later fails it.
+
+## A race in a browser test
+
+`test_write_without_a_quorum_is_shown_on_four_machines` failed once. It killed the 5 oldest of 9 peers as soon as all were complete. While only 5 or 7 vote, most voters can be among the survivors, and the write is then rightly saved:
+in 5 of 150 starts of real processes. The test now waits for 9 voters first, after which 240 of 240 writes were pending on 4 machines. Its assertions are unchanged.

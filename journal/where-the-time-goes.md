@@ -390,6 +390,41 @@ The floors are arithmetic, for the same packets and cryptography, at 11 µs per 
 **Not measured in that run:** the quantiles of each step; a return's time on the core, waiting for the core and on the link; and the machines' time in programs, in the kernel and on the disk.
 Its few figures came from scripts beside the benchmark. `lumen-bench check` now prints all of these as two tables.
 
+## Among 40,000 peers: 46167322
+
+Real processes, with the same machines' count, load and faults as above; [one run](second-run-of-40000-peers.md). The limit is 0.46 s: 4 round trips and the downlink's time. The median is 2.2 times that, and the p99 of 3.8 s is 8 times.
+Steps are from each peer's log, and its use of the core and the link from the benchmark. Times are in ms, for the 1,953 returns whose machine survived.
+
+| | 50% | 90% | Last | Mean of the fastest 90% | Of the slowest 10% |
+|---|---|---|---|---|---|
+| From process start to `complete` | 1,027 | 1,533 | 14,435 | 1,023 | 2,404 |
+| Opening | 26 | 62 | 1,520 | 30 | 86 |
+| Join | 275 | 423 | 1,393 | 273 | 381 |
+| Waiting for holders | 4 | 16 | 604 | 6 | 27 |
+| Dial | 0 | 3 | 509 | 7 | 15 |
+| Discovery | 226 | 328 | 1,630 | 233 | 363 |
+| Transfer | 25 | 154 | 3,763 | 48 | 152 |
+| Verification, with its wait for the core | 320 | 621 | 7,465 | 323 | 887 |
+| Append and fsync | 10 | 29 | 378 | 13 | 39 |
+| Checks | 9 | 104 | 10,990 | 21 | 277 |
+| Use: computing | 270 | 373 | 855 | 267 | 405 |
+| Use: the link | 216 | 253 | 624 | 211 | 243 |
+| Use: waiting for the core, summed over threads | 885 | 1,879 | 29,689 | 914 | 3,183 |
+
+In the fastest 90%, a peer computes for 26% of its time and its link is busy for 21%; the two overlap. The disk has 1%. The join and discovery, which are mostly round trips, take half.
+
+| Machines, in % | Programs | Kernel, with sending | Disk wait | Stolen | Idle | Busy: p50, p90, p99 |
+|---|---|---|---|---|---|---|
+| Idle peers | 9 | 12 | 0 | 2 | 76 | 22, 32, 55 |
+| The design's load, with returns | 21 | 19 | 2 | 2 | 56 | 41, 55, 78 |
+| 30 s after the loss of 5% | 28 | 21 | 1 | 2 | 47 | 50, 68, 88 |
+| The partition's second half | 50 | 28 | 0 | 2 | 20 | 86, 100, 100 |
+| 30 s after the heal | 51 | 30 | 0 | 2 | 17 | 90, 99, 100 |
+
+**Why the last ones were last.** Of the 20 slowest, 15 waited for their core: their verification took 0.7 to 7.5 s. Twelve of those started within 35 s of the loss, and two machines had six of them.
+The other 5 had fetched their records, and then spent 3 to 11 s in checks, with 74 to 247 rounds instead of about 30. That is a bug, and untraced.
+The p99 was 2.9 s before the loss, 4.8 s in the 35 s after it, and 2.0 s later. The 54 returns on hubs, with 4 cores, took 0.82 s at p50 and at most 2.1 s.
+
 ## The full tables of 7c511f11
 
 ### Catch-up

@@ -12,4 +12,4 @@ The founder first fell behind for another reason, which is **open**: its slice s
 
 **Fix.** A link records whether it has carried another peer's packets than those of its own. Only then are all peers scanned, which leaves the few links to forwarders.
 
-**Test.** None fails without the fix, which changes only a cost. The existing tests of TCP fallback and forwarding cover the routes that must be forgotten.
+**Test.** The fix has not run among thousands of joiners. No test fails without the fix, which changes only a cost. The existing tests of TCP fallback and forwarding cover the routes that must be forgotten.

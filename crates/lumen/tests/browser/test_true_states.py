@@ -7,8 +7,10 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Locator, Page, expect
 
+from expected_failures import poll_until
 from import_page import write_file
 from peers import (
+    get_status,
     open_page,
     run_cluster_command,
     run_lumen,
@@ -156,6 +158,8 @@ def test_fetched_count_has_every_missed_record(page: Page, tmp_path: Path) -> No
 def test_write_without_a_quorum_is_shown_on_four_machines(page: Page, tmp_path: Path) -> None:
     """Of 9 peers, the 5 oldest are killed."""
     with start_cluster(tmp_path / "cluster", 9) as directories:
+        # While only 5 or 7 peers vote, most of them can be among the survivors.
+        assert poll_until(lambda: get_status(directories[8])["min_voter_count"] == 9, 90)
         kill_peers(directories[:5])
         record_id = run_lumen(directories[8], "put", "--timeout-ms=1000", input=b"x", check=False)
         open_page(page, directories[8])
