@@ -129,14 +129,14 @@ pub(crate) struct Ingest {
     pub arrivals: Arrivals,
     /// Signals a new replica that was signed with this peer's author key.
     pub author_replica_signal: Notify,
-    pub disk: DiskMonitor,
+    pub disk: Arc<DiskMonitor>,
     received_record_count: Arc<AtomicU64>,
 }
 
 impl Ingest {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
         Self {
-            disk: DiskMonitor::new(services.network.load().clone()),
+            disk: services.disk.clone(),
             services,
             slice,
             arrivals: Arrivals::default(),

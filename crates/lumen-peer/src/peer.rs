@@ -9,6 +9,7 @@ use lumen_net::{Network, Ticket, Transport};
 use lumen_store::{FileSystem, ScrubReport, StateFiles, Store, StoreError, StoreOptions};
 use tokio::sync::watch;
 
+use crate::disk_monitor::DiskMonitor;
 use crate::error::PeerError;
 use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
@@ -161,6 +162,7 @@ impl Peer {
             environment,
             identity,
             store,
+            disk: Arc::new(DiskMonitor::new(network.load().clone())),
             network,
             membership,
             voting,
@@ -197,7 +199,7 @@ impl Peer {
             ingest.clone(),
             repair.clone(),
         ));
-        services.voting.start_tasks();
+        services.voting.start_tasks(services.disk.clone());
         slice::start_tasks(&slice);
         replication::start_tasks(&replication);
         writes::start_tasks(&writes);
@@ -337,7 +339,11 @@ impl Peer {
         let mut status = status::get_status(&self.services, &slice, sync, repair);
         status.problems.extend(self.services.voting.find_problem());
         status.problems.extend(self.slice.find_problem());
-        status.problems.extend(self.ingest.disk.find_problem());
+        if let Some(problem) = self.services.disk.find_problem()
+            && (status.problems.iter()).all(|listed| listed.code != problem.code)
+        {
+            status.problems.push(problem);
+        }
         status.problems.extend(self.writes.find_problems());
         status.received_record_count = self.ingest.get_received_record_count();
         status.replicated_write_count =

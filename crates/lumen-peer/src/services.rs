@@ -7,6 +7,7 @@ use lumen_net::{Executor, Network};
 use lumen_store::Store;
 use tokio::time::{Instant, timeout_at};
 
+use crate::disk_monitor::DiskMonitor;
 use crate::membership::Membership;
 use crate::voting::Voting;
 use crate::{Environment, Identity, PeerConfig};
@@ -20,6 +21,7 @@ pub(crate) struct Services {
     pub environment: Arc<Environment>,
     pub identity: Identity,
     pub store: Arc<Store>,
+    pub disk: Arc<DiskMonitor>,
     pub network: Arc<Network>,
     pub membership: Arc<Membership>,
     pub voting: Arc<Voting>,

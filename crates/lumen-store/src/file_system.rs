@@ -28,6 +28,10 @@ pub trait FileSystem: Send + Sync + 'static {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the disk space that is still available to this process.
     fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Whether the disk limits the number of files, and has reached that limit.
+    fn lacks_inodes(&self) -> bool {
+        false
+    }
 }
 
 /// An open file with positioned reads and writes.

@@ -140,6 +140,13 @@ impl FileSystem for OsFileSystem {
         platform::get_free_bytes(&self.directory)
             .map_err(|error| add_path_to_error(error, "measure the free space of", &self.directory))
     }
+
+    #[cfg(unix)]
+    fn lacks_inodes(&self) -> bool {
+        // A file system without a limit, such as Btrfs, reports a total of 0.
+        rustix::fs::statvfs(&self.directory)
+            .is_ok_and(|statistics| statistics.f_files > 0 && statistics.f_favail == 0)
+    }
 }
 
 struct OsFile {

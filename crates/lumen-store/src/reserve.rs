@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::error::is_space_error;
 use crate::file_system::open_or_create_file;
+use crate::inode_reserve::retry_with_spare_inodes;
 use crate::{File, FileSystem, OsFileSystem, Store, StoreError};
 
 pub(crate) const RESERVE_NAME: &str = "reserve";
@@ -51,14 +52,17 @@ impl Default for ReserveState {
 
 /// Runs `operation`. While the disk is full, frees a growing part of the reserve of the store in
 /// `file_system` and runs it again. Then takes back the remaining space before another program does.
+/// Spare inodes are borrowed likewise, so `operation` should replace files instead of adding them.
 pub fn retry_with_reserve<T>(
     file_system: &dyn FileSystem,
-    operation: impl FnMut() -> Result<T, StoreError>,
+    mut operation: impl FnMut() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
-    borrow_reserve(file_system, 0, operation)
+    borrow_reserve(file_system, 0, || {
+        retry_with_spare_inodes(file_system, &mut operation)
+    })
 }
 
-/// Like [`retry_with_reserve`], but leaves `kept_bytes` in the reserve.
+/// Like [`retry_with_reserve`], but leaves `kept_bytes` in the reserve, and takes no spare inode.
 fn borrow_reserve<T>(
     file_system: &dyn FileSystem,
     kept_bytes: u64,
@@ -99,7 +103,7 @@ pub fn retry_with_directory_reserve<T>(
     mut operation: impl FnMut() -> io::Result<T>,
 ) -> io::Result<T> {
     let file_system = OsFileSystem::open_for_reserve(data_directory)?;
-    retry_with_reserve(&file_system, || Ok(operation()?)).map_err(|error| match error {
+    borrow_reserve(&file_system, 0, || Ok(operation()?)).map_err(|error| match error {
         StoreError::Io(error) => error,
         error => io::Error::new(io::ErrorKind::StorageFull, error),
     })

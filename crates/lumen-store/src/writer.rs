@@ -385,9 +385,14 @@ impl LogWriter {
                 "the store has used all log file numbers up to {MAX_FILE_NUMBER}"
             )));
         }
-        let file = self
-            .file_system
-            .create_file(&format_log_name(file_number))?;
+        let name = format_log_name(file_number);
+        // A full store keeps its votes and makes room, but no handoff frees an inode in time.
+        let file = self.file_system.create_file(&name).map_err(|error| {
+            match is_space_error(&error) && self.file_system.lacks_inodes() {
+                true => io::Error::other(format!("the disk has no free inode for {name}")),
+                false => error,
+            }
+        })?;
         Ok(ActiveFile::new(file_number, file, 0, ControlEntry::Commit))
     }
 }

@@ -9,6 +9,7 @@ use lumen_core::{AddressRange, ChunkState, Slice};
 use tokio::time::sleep;
 
 use super::SliceManager;
+use super::disk_health::DiskDuties;
 use super::manager::SliceState;
 use super::resizing::UPDATE_INTERVAL;
 
@@ -34,11 +35,17 @@ impl SliceManager {
     }
 
     fn advertise_slice(&self, state: &SliceState, slice: Slice) {
-        let target_range = match state.is_leaving || state.is_stopping || state.has_disk_failed {
+        let disk_duties = state.get_disk_duties();
+        let cannot_write = disk_duties != DiskDuties::All;
+        let target_range = match state.is_leaving || state.is_stopping || cannot_write {
             true => AddressRange::EMPTY,
             false => state.target_range,
         };
-        (self.services.membership).advertise_slice(slice, state.max_slice_length);
+        let max_slice_length = match disk_duties {
+            DiskDuties::None => 0,
+            _ => state.max_slice_length,
+        };
+        (self.services.membership).advertise_slice(slice, max_slice_length);
         if self.services.membership.get_own_record().target_range != target_range {
             (self.services.membership).advertise_target_range(target_range);
             self.services.voting.target_range_changed.notify_one();

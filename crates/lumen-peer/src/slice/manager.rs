@@ -11,6 +11,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::chunk_table::{ChunkTable, SliceVersion};
+use super::disk_health::{DiskDuties, DiskHealth};
 use super::persisted_state::PersistedState;
 use crate::placement::{
     align_outward, compute_chunk_length, compute_covering_length, measure_length_through,
@@ -48,9 +49,20 @@ pub(super) struct SliceState {
     pub running_deletion_count: usize,
     /// The latest value of [`lumen_store::Store::has_disk_failed`].
     pub has_disk_failed: bool,
+    pub disk_health: DiskHealth,
     /// The latest membership epoch.
     epoch: u64,
     catch_up_ranges: Vec<AddressRange>,
+}
+
+impl SliceState {
+    /// The duties that the disk allows. A failed append ends all of them at once.
+    pub fn get_disk_duties(&self) -> DiskDuties {
+        match self.has_disk_failed {
+            true => DiskDuties::None,
+            false => self.disk_health.get_duties(),
+        }
+    }
 }
 
 /// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
@@ -86,6 +98,7 @@ impl SliceManager {
             needs_successors: false,
             running_deletion_count: 0,
             has_disk_failed: false,
+            disk_health: DiskHealth::default(),
             epoch: services.membership.get_neighborhood().epoch,
             catch_up_ranges: Vec::new(),
         };

@@ -2,6 +2,7 @@
 
 mod advertisement;
 mod chunk_table;
+mod disk_health;
 mod handoff;
 mod manager;
 mod migration;
@@ -26,4 +27,5 @@ pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     executor.spawn_detached(resizing::run_density_loop(slice.clone()));
     executor.spawn_detached(persistence::run_persistence_loop(slice.clone()));
     executor.spawn_detached(advertisement::run_advertisement_loop(slice.clone()));
+    executor.spawn_detached(disk_health::run_disk_health_loop(slice.clone()));
 }

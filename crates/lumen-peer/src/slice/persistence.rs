@@ -16,7 +16,7 @@ use super::resizing::UPDATE_INTERVAL;
 use crate::Environment;
 
 const FORMAT_VERSION: u16 = 5;
-/// The timers of `Sizer` are stored this often.
+/// The timers of `Sizer` are stored this often. In an idle peer, that write also exposes a disk fault.
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_mins(5);
 
 impl PersistedState {
@@ -97,7 +97,9 @@ pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
             request,
         )
         .await;
-        let result = slice.persist_state().await;
+        let result = (slice.services.disk)
+            .run_state_write(STATE_FILE, slice.persist_state())
+            .await;
         if let Err(error) = &result {
             if !is_failing {
                 tracing::warn!(%error, "the slice state was not stored");

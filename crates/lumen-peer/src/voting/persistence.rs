@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Voting, VotingState};
 use crate::Environment;
+use crate::disk_monitor::DiskMonitor;
 use crate::membership::Membership;
 
 const STATE_FILE: &str = "voters";
@@ -140,13 +141,15 @@ impl Voting {
     }
 }
 
-pub(super) async fn run_persistence_loop(voting: Arc<Voting>) {
+pub(super) async fn run_persistence_loop(voting: Arc<Voting>, disk: Arc<DiskMonitor>) {
     let mut changes = voting.watch_changes();
+    // This also waits for the write of any other caller, because that holds the lock.
+    let persist_state = || disk.run_state_write(STATE_FILE, voting.persist_state());
     loop {
-        if let Err(error) = voting.persist_state().await {
+        if let Err(error) = persist_state().await {
             tracing::warn!(%error, "the voter state was not stored");
-            while voting.persist_state().await.is_err() {
-                // Other peers replace this voter only once the store has noticed the failure.
+            while persist_state().await.is_err() {
+                // The store notices that the whole disk has failed only at a commit.
                 let store = voting.store.clone();
                 let _ = (voting
                     .environment

@@ -50,6 +50,7 @@ struct DiskState {
     durable_directory: Directory,
     unsynced_changes: Vec<DirectoryChange>,
     capacity_bytes: Option<u64>,
+    max_file_count: usize,
     supports_preallocation: bool,
     /// The last bytes of the free space, which `allocate_space` does not take.
     unallocatable_bytes: u64,
@@ -139,6 +140,7 @@ impl SimulatedDisk {
             directory,
             unsynced_changes: Vec::new(),
             capacity_bytes: None,
+            max_file_count: usize::MAX,
             supports_preallocation: true,
             unallocatable_bytes: 0,
             operation_count: 0,
@@ -203,6 +205,15 @@ impl SimulatedDisk {
     /// Limits the total length of the files. A write past the limit applies a prefix and fails.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// With true, limits the number of files to the present one, as on a disk without free inodes.
+    pub fn set_inodes_exhausted(&self, is_exhausted: bool) {
+        let mut state = self.0.lock();
+        state.max_file_count = match is_exhausted {
+            true => state.directory.len(),
+            false => usize::MAX,
+        };
     }
 
     /// Makes `allocate_space` fail, as on a file system without `fallocate`.

@@ -65,8 +65,11 @@ impl Mount {
 impl FileSystem for Mount {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let inode = SharedInode::default();
-        self.start_mutation()?
-            .change_directory(vec![(name.into(), Some(inode.clone()))]);
+        let mut state = self.start_mutation()?;
+        if state.directory.len() >= state.max_file_count && !state.directory.contains_key(name) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        state.change_directory(vec![(name.into(), Some(inode.clone()))]);
         Ok(self.create_handle(inode))
     }
 
@@ -105,6 +108,11 @@ impl FileSystem for Mount {
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(self.lock_state()?.get_max_length(&SharedInode::default()))
+    }
+
+    fn lacks_inodes(&self) -> bool {
+        let state = self.disk.0.lock();
+        state.directory.len() >= state.max_file_count
     }
 }
 

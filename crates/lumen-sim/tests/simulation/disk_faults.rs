@@ -2,6 +2,7 @@
 
 mod failing_holders;
 mod restores;
+mod unwritable_voters;
 
 use std::time::Duration;
 

@@ -191,3 +191,29 @@ fn failed_compaction_leaves_the_reserve_for_withdrawals() {
 fn known_issue_store_withdraws_nothing_once_another_program_has_taken_its_reserve() {
     withdraw_beside_another_program(0);
 }
+
+#[test]
+fn state_files_are_replaced_on_a_disk_without_free_inodes() {
+    let disk = SimulatedDisk::new(0);
+    let (_store, files) = (open_store(&disk, 1 << 20), StateFiles::new(disk.mount()));
+    lumen_store::reserve_inodes(&*disk.mount());
+    files.write_value("voters", 1, &0u8).unwrap();
+    for value in 1..10u8 {
+        disk.set_inodes_exhausted(true);
+        files.write_value("voters", 1, &value).unwrap();
+        assert_eq!(files.read_value("voters", 1).unwrap(), Some(value));
+    }
+}
+
+#[test]
+fn lack_of_an_inode_for_the_next_log_file_is_a_disk_failure() {
+    let disk = SimulatedDisk::new(0);
+    let (store, records) = (open_store(&disk, 10_000), create_records(0..3, 10_000));
+    disk.set_inodes_exhausted(true);
+    assert!(store.append_records(&records, Origin::Replica).is_err());
+    assert!(store.run_maintenance().is_err() && store.has_disk_failed());
+    disk.set_inodes_exhausted(false);
+    store.run_maintenance().unwrap();
+    store.append_records(&records, Origin::Replica).unwrap();
+    assert!(!store.has_disk_failed());
+}

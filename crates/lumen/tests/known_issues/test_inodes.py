@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cluster import Cluster, Peer
-from expected_failures import expect_failure, poll_until
+from expected_failures import poll_until
 from hosts import Namespace
 
 pytestmark = pytest.mark.timeout(200)
@@ -29,7 +29,6 @@ def remove_free_inodes(namespace: Namespace, peer: Peer) -> None:
     namespace.run_script(f"mount -o remount,nr_inodes={used_count} '{peer.data_directory}'")
 
 
-@expect_failure("the disk probe appends to an open file, which needs no inode")
 def test_peer_without_inodes_stores_new_voters_or_reports_a_problem(
     cluster: Cluster, namespace: Namespace, peer: Peer, is_control: bool
 ) -> None:
@@ -43,7 +42,6 @@ def test_peer_without_inodes_stores_new_voters_or_reports_a_problem(
     assert poll_until(lambda: path.read_bytes() != former_state or peer.list_problem_codes(), 40)
 
 
-@expect_failure("the start creates files, and the reserve frees no inode")
 def test_peer_without_inodes_starts(namespace: Namespace, peer: Peer, is_control: bool) -> None:
     peer.kill()
     # `spawn_process` would otherwise free this file's inode.

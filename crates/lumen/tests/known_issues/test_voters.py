@@ -93,7 +93,6 @@ def test_quorum_survives_failures_that_are_20_s_apart(cluster: Cluster, is_contr
 
 @pytest.mark.slow
 @pytest.mark.timeout(400)
-@expect_failure("a stall is only reported, and its peer remains a voter")
 def test_voters_with_stalled_disks_are_replaced(cluster: Cluster, is_control: bool) -> None:
     """The syncs of 5 of 14 peers block, 20 s apart; in the control, they fail. Needs strace."""
     failing_peers = cluster.add_peers(9)[:5]

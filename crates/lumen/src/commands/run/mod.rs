@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use lumen_net::{SocketOptions, bind_socket_transport};
 use lumen_peer::{Environment, Identity, NetworkChoice, Peer};
-use lumen_store::{OsFileSystem, StateFiles, retry_with_reserve};
+use lumen_store::{OsFileSystem, StateFiles, reserve_inodes, retry_with_reserve};
 pub(super) use options::Arguments;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -55,6 +55,7 @@ pub(super) async fn run_command(
     // The directory stays locked until the process ends, and so must the PID file.
     std::mem::forget(pid_publication);
     let tokens = retry_with_reserve(&*file_system, || Ok(ApiTokens::load_or_create(&directory)?))?;
+    reserve_inodes(&*file_system);
     let files = StateFiles::new(file_system.clone());
     limits.merge_with_stored(&files)?.apply_to(&mut config);
     config.is_paused = Marker::Paused.is_set(&directory)?;
