@@ -1,8 +1,9 @@
 //! Selects the contacts of a ticket.
 
 use std::cmp::Reverse;
+use std::net::SocketAddr;
 
-use lumen_net::{PeerAddress, Ticket};
+use lumen_net::{PeerAddress, Ticket, is_local_address};
 use rand::seq::SliceRandom;
 
 use crate::Membership;
@@ -58,7 +59,7 @@ impl Membership {
                 true => 0,
                 false => others.partition_point(|address| address.is_public),
             };
-            others.iter_mut().for_each(remove_local_addresses);
+            remove_local_addresses(&mut others);
             state.contacts.prefer_relays(&own_address.relay_urls);
             others.insert(own_index, own_address);
             let relay_url = state.contacts.relay_urls.first().cloned();
@@ -72,15 +73,22 @@ impl Membership {
     }
 }
 
-/// Reduces a public address to its measured socket address, and one for peers without IPv6.
-fn remove_local_addresses(address: &mut PeerAddress) {
-    if address.is_public {
-        let (mut has_ipv4, mut is_first) = (false, true);
-        address.socket_addresses.retain(|socket| {
-            let is_kept = std::mem::take(&mut is_first) || (socket.is_ipv4() && !has_ipv4);
-            has_ipv4 |= socket.is_ipv4();
-            is_kept
-        });
+/// Reduces each public address to its measured socket address, and one for peers without IPv6. The first
+/// that has a global IPv6 address keeps it too, and moves to the second index at most, so that it fits.
+fn remove_local_addresses(addresses: &mut [PeerAddress]) {
+    let is_global_ipv6 = |socket: &SocketAddr| socket.is_ipv6() && !is_local_address(*socket);
+    let ipv6_index = (addresses.iter())
+        .position(|it| it.is_public && it.socket_addresses.iter().any(is_global_ipv6));
+    for (index, address) in (addresses.iter_mut().enumerate()).filter(|it| it.1.is_public) {
+        let sockets = &address.socket_addresses;
+        let ipv6_socket =
+            (sockets.iter().copied().find(is_global_ipv6)).filter(|_| ipv6_index == Some(index));
+        let ipv4_socket = sockets.iter().copied().find(SocketAddr::is_ipv4);
+        let kept_sockets = [sockets.first().copied(), ipv4_socket, ipv6_socket];
+        (address.socket_addresses).retain(|socket| kept_sockets.contains(&Some(*socket)));
         address.relay_urls.clear();
+    }
+    if let Some(index) = ipv6_index.filter(|index| *index > 1) {
+        addresses[1..=index].rotate_right(1);
     }
 }

@@ -44,7 +44,7 @@ pub use network::{Network, NetworkOptions};
 pub use router::{
     Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES,
     NullCipher, PacketNonce, Received, RelayUrl, Route, Router, RouterOptions, ShortPeerId,
-    Transmit, WIRE_VERSION,
+    Transmit, WIRE_VERSION, is_local_address,
 };
 pub use stream::Stream;
 pub use tick::{

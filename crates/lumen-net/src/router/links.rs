@@ -64,7 +64,7 @@ impl Link {
 }
 
 /// Whether `address` is meaningful only within one machine or site.
-pub(crate) fn is_local_address(address: SocketAddr) -> bool {
+pub fn is_local_address(address: SocketAddr) -> bool {
     match address.ip() {
         // Carrier-grade NAT and VPNs use 100.64.0.0/10.
         IpAddr::V4(ip) if ip.to_bits() >> 22 == 0x6440_0000 >> 22 => true,

@@ -34,9 +34,10 @@ use self::forwarding::Forwarder;
 pub use self::forwarding::ForwardingLimits;
 use self::fragments::Fragmentation;
 use self::introducers::Introducers;
+pub(crate) use self::links::AMPLIFICATION_FACTOR;
 pub use self::links::Link;
 use self::links::LinkTable;
-pub(crate) use self::links::{AMPLIFICATION_FACTOR, is_local_address};
+pub use self::links::is_local_address;
 #[cfg(feature = "sockets")]
 pub(crate) use self::packet::is_full_quic_packet;
 pub use self::packet::{

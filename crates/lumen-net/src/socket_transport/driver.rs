@@ -329,8 +329,7 @@ impl RouterDriver {
         packets: impl Iterator<Item = &'a [u8]> + Clone,
     ) -> bool {
         let byte_count: usize = packets.clone().map(<[u8]>::len).sum();
-        (self.bytes_received).fetch_add(byte_count as u64, Ordering::Relaxed);
-        let (mut is_accepted, mut batch) = (false, None::<QuicSegments>);
+        let (mut accepted_bytes, mut batch) = (0, None::<QuicSegments>);
         let deliver_batch =
             |batch: Option<_>| batch.map(|batch| self.quic_sender.try_send(batch).ok());
         self.with_router(|router, now| {
@@ -338,7 +337,7 @@ impl RouterDriver {
                 let reassembled = router.reassemble_packet(link, packet);
                 let packet = reassembled.as_deref().unwrap_or(packet);
                 let received = router.handle_packet(now, link, packet);
-                is_accepted |= received.is_some();
+                accepted_bytes += received.as_ref().map_or(0, |_| packet.len());
                 match (received, &mut batch) {
                     (Some(Received::Quic { sender_id, packet }), Some(batch))
                         if batch.sender_id == sender_id
@@ -368,7 +367,9 @@ impl RouterDriver {
             }
             while self.is_paused() && router.poll_transmit().is_some() {}
         });
+        // The download limit reads this counter, so hosts without the secret must not raise it.
+        (self.bytes_received).fetch_add(accepted_bytes as u64, Ordering::Relaxed);
         deliver_batch(batch);
-        is_accepted
+        accepted_bytes > 0
     }
 }

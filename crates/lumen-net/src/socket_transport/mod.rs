@@ -12,6 +12,7 @@ mod readiness;
 mod receive_window;
 mod relay_server;
 mod send_buffer;
+mod source_addresses;
 mod tcp;
 mod tcp_bundle;
 mod tcp_setup;

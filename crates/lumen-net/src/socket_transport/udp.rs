@@ -4,9 +4,8 @@ use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
 use std::slice::Chunks;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use lru::LruCache;
 use noq::udp::{RecvMeta, Transmit, UdpSocketState};
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -16,12 +15,12 @@ use socket2::{Domain, Socket, Type};
 
 use super::interface_monitor::InterfaceMonitor;
 use super::readiness::RegisteredSocket;
+use super::source_addresses::SourceAddresses;
 
 /// The operating system may grant less.
 const BUFFER_BYTES: usize = 4 << 20;
 /// The most that the kernel coalesces.
 const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
-const MAX_REMEMBERED_REMOTES: NonZero<usize> = NonZero::new(4096).unwrap();
 
 /// Creates a socket. Either wildcard address stands for both IP versions, where the machine has them.
 pub(super) fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
@@ -76,6 +75,19 @@ fn enable_receive_timestamps(socket: &Socket) {
     };
 }
 
+/// The time since the kernel's `timestamp`. It is read from the kernel too, because the C library's
+/// clock can be shifted for one process.
+#[cfg(target_os = "linux")]
+fn compute_age(timestamp: Duration) -> Option<Duration> {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    Duration::try_from(now).ok()?.checked_sub(timestamp)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn compute_age(_timestamp: Duration) -> Option<Duration> {
+    None
+}
+
 /// Datagrams of one source.
 pub(super) struct ReceivedSegments<'a> {
     pub source: SocketAddr,
@@ -90,9 +102,7 @@ pub(super) struct UdpPort {
     pub bound_address: SocketAddr,
     public_ip: Option<IpAddr>,
     interface_monitor: InterfaceMonitor,
-    /// The own IP address that each remote socket has contacted. On a machine with several, an
-    /// answer from another one would not pass the remote NAT.
-    contacted_ips: Mutex<LruCache<SocketAddr, IpAddr>>,
+    source_addresses: Mutex<SourceAddresses>,
 }
 
 impl UdpPort {
@@ -114,7 +124,7 @@ impl UdpPort {
             state,
             public_ip,
             interface_monitor: InterfaceMonitor::new(),
-            contacted_ips: Mutex::new(LruCache::sparse(MAX_REMEMBERED_REMOTES)),
+            source_addresses: Mutex::new(SourceAddresses::new()),
         })
     }
 
@@ -180,7 +190,7 @@ impl UdpPort {
             ecn: None,
             contents,
             segment_size,
-            src_ip: self.contacted_ips.lock().get(&destination).copied(),
+            src_ip: (self.source_addresses.lock()).select_ip(Instant::now(), destination),
         };
         let result = self.state.try_send((&self.socket.0).into(), &transmit);
         match &result {
@@ -196,7 +206,7 @@ impl UdpPort {
                     .try_for_each(|segment| self.send_segments(destination, segment, None));
             }
             // The machine may have lost that address.
-            Err(_) => drop(self.contacted_ips.lock().pop(&destination)),
+            Err(_) => self.source_addresses.lock().remove_remote(destination),
             Ok(()) => {}
         }
         result
@@ -237,13 +247,12 @@ impl UdpPort {
                 if let (Some(ip), true) =
                     (metadata.dst_ip, self.bound_address.ip().is_unspecified())
                 {
-                    self.contacted_ips.lock().put(source, ip);
+                    self.source_addresses.lock().record_arrival(source, ip);
                 }
-                let get_age = |time| SystemTime::now().duration_since(UNIX_EPOCH + time).ok();
                 handle_segments(ReceivedSegments {
                     source,
                     packets: buffer[..metadata.len].chunks(metadata.stride.max(1)),
-                    delay: metadata.timestamp.and_then(get_age).unwrap_or_default(),
+                    delay: metadata.timestamp.and_then(compute_age).unwrap_or_default(),
                 });
             }
         }

@@ -1,7 +1,9 @@
 """Ordinary firewalls, routers and address changes that cut peers off."""
 
 import os
+import shutil
 import socket
+import subprocess
 import time
 
 import pytest
@@ -107,7 +109,6 @@ def test_forwarded_port_is_used_behind_a_nat_with_random_ports(
     assert poll_until(laptop.has_quorums, 45), server
 
 
-@expect_failure("UDP keeps the former source address toward each contact")
 def test_peer_follows_a_new_default_route(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
@@ -130,7 +131,6 @@ def test_peer_follows_a_new_default_route(
     assert poll_until(lambda: cluster.has_converged(saved_ids), 45), laptop
 
 
-@expect_failure("the ticket keeps only the IPv4 address of each public contact")
 def test_ipv6_only_host_joins_with_a_ticket_from_behind_nat(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
@@ -149,7 +149,6 @@ def test_ipv6_only_host_joins_with_a_ticket_from_behind_nat(
     assert poll_until(joiner.is_complete, 60), joiner
 
 
-@expect_failure("the limiter counts datagrams before their authentication")
 def test_foreign_datagrams_do_not_use_the_download_limit(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
@@ -171,3 +170,21 @@ def test_foreign_datagrams_do_not_use_the_download_limit(
 
     assert joiner.is_complete(), joiner
     assert cluster.has_converged(saved_ids), joiner
+
+
+@pytest.mark.skipif(not shutil.which("faketime"), reason="faketime is not installed")
+def test_peer_with_a_shifted_process_clock_receives_udp(
+    cluster: Cluster, internet: Internet, is_control: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The C library's clock is 30 s ahead of the kernel's timestamps, and no server admits TCP."""
+    for server in add_sites(cluster, internet, "public", 4):
+        server.host.add_drop_rule("iifname wan meta l4proto tcp")
+    host, ticket = internet.add_site().host, cluster.peers[0].get_ticket()
+    command = ["faketime", "-f", "+0", "printenv", "LD_PRELOAD"]
+    monkeypatch.setenv("LD_PRELOAD", subprocess.check_output(command, text=True).strip())
+    monkeypatch.setenv("FAKETIME", "+0" if is_control else "+30")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+    joiner = cluster.add_peer(host=host, ticket=ticket)
+
+    assert poll_until(joiner.is_complete, 30), joiner
