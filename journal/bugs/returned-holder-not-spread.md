@@ -10,6 +10,5 @@
 `handoff_in_a_recovered_range_deletes_no_replica_before_a_quorum_has_it` finds 4 copies among 9 voters without its fix.
 So does `audit_in_a_recovered_range_ends_only_once_a_quorum_has_the_saves`. The test of the returning author passes without that rule: in a variant with larger payloads, its slice had grown over the records, which a catch-up spreads.
 `author_audits_its_saves_when_its_slice_has_a_quorum_again` writes its saves into the author's store. Its first version ran a recovery on the author, and the records were never denied.
-The interval between an author's `complete` and its audit is `known_issue_returning_author_is_complete_before_its_audit_has_delivered_its_records`, which needs no upload limit.
 
-**Cost.** One more round per voter in such a catch-up, which stays `partial` where full voters refuse a record. In recovered ranges, the audit at each start asks at least 5 holders instead of 1 (arithmetic). An author's `complete` describes its slice and does not wait for the audit, which `repair.is_auditing` reports.
+**Cost.** One more round per voter in such a catch-up, which stays `partial` where full voters refuse a record. In recovered ranges, the audit at each start asks at least 5 holders instead of 1 (arithmetic). An author's `complete` has [its own entry](author-complete-before-its-audit.md).

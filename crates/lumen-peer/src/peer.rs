@@ -108,6 +108,7 @@ impl Peer {
         }
         let persisted = PersistedState::load(&environment, identity.peer_key.peer_id()).await?;
         let stored_ledger = voting::read_ledger(&environment).await?;
+        let recovery_times = voting::read_recovery_times(&environment).await;
         let is_sole_voter = (stored_ledger.as_ref()).is_some_and(|ledger| ledger.is_sole_voter());
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),
@@ -148,6 +149,7 @@ impl Peer {
             membership.clone(),
             store.clone(),
             stored_ledger.filter(|_| has_log),
+            recovery_times,
         );
         // Nobody else can have a record of a founder that ran a release without voters, and met no peer.
         let is_founding_voters = persisted.is_lone_founder
@@ -337,6 +339,9 @@ impl Peer {
         let slice = self.watch_slice().borrow().clone();
         let (sync, repair) = (self.replication.get_status(), self.repair.get_status());
         let mut status = status::get_status(&self.services, &slice, sync, repair);
+        if self.repair.has_undelivered_records(slice.range()) {
+            status.state = status.state.min(ChunkState::Partial);
+        }
         status.problems.extend(self.services.voting.find_problem());
         status.problems.extend(self.slice.find_problem());
         if let Some(problem) = self.services.disk.find_problem()

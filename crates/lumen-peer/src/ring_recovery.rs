@@ -18,7 +18,7 @@ use crate::ring_walk::walk_ring;
 use crate::services::Services;
 use crate::slice::SliceManager;
 use crate::voting::MissingQuorum;
-use crate::voting::protocol::{RecoveryStep, VotingRequest};
+use crate::voting::protocol::{RecoveryStep, Redelivery, VotingRequest};
 
 const MAX_CONCURRENT_RECOVERY_COUNT: usize = 16;
 const MAX_CONCURRENT_REDELIVERY_COUNT: usize = 128;
@@ -326,8 +326,12 @@ impl RingRecovery {
             Ok(peers) => peers,
             Err(error) => return vec![error],
         };
+        let redelivery = &Redelivery {
+            ranges: ranges.to_vec(),
+            recovery_time: self.services.voting.create_recovery_time(),
+        };
         let request_group = |group: Vec<Arc<PeerRecord>>| async move {
-            let request = (self.reconfiguration).request_group_redelivery(&group, ranges);
+            let request = (self.reconfiguration).request_group_redelivery(&group, redelivery);
             if request.await { Vec::new() } else { group }
         };
         let groups = Vec::from_iter(peers.chunks(REDELIVERY_GROUP_SIZE).map(<[_]>::to_vec));
@@ -338,7 +342,11 @@ impl RingRecovery {
         let (peer_count, remaining_count) = (peers.len(), remaining_peers.len());
         tracing::info!(peer_count, remaining_count, "asked the peers to redeliver");
         let results = stream::iter(remaining_peers)
-            .map(|peer| async move { self.reconfiguration.request_redelivery(&peer, ranges).await })
+            .map(|peer| async move {
+                self.reconfiguration
+                    .request_redelivery(&peer, redelivery)
+                    .await
+            })
             .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT);
         let results: Vec<_> = results.collect().await;
         results.into_iter().filter_map(Result::err).collect()

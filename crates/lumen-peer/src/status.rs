@@ -29,7 +29,8 @@ pub struct PeerStatus {
     pub machine_id: Arc<str>,
     /// The key that signs submitted payloads.
     pub author: PublicKey,
-    /// The least advanced chunk state; `syncing` until the neighborhood is known.
+    /// The least advanced chunk state; `syncing` until the neighborhood is known. At most `partial` while
+    /// the peer gives its saves to their holders after a recovery that it has missed.
     pub state: ChunkState,
     /// The addresses that the peer covers, in any state.
     pub slice: AddressRange,

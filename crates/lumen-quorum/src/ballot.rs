@@ -35,6 +35,8 @@ pub struct Ballot {
     pub(crate) histories: HistoryList,
     /// Only in the reply to a probe of lineages.
     pub(crate) dormant_histories: Option<Box<HistoryMap>>,
+    /// The time of the latest recovery in the whole ring that the peer knows, or 0. No vote depends on it.
+    pub recovery_time: u64,
 }
 
 impl Ballot {

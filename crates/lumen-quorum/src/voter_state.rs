@@ -217,6 +217,7 @@ impl VoterState {
             votes: votes.map(|(range, vote)| (range, *vote)).collect(),
             histories: HistoryList(stamps.into_iter().cloned().collect()),
             dormant_histories: None,
+            recovery_time: 0,
         }
     }
 

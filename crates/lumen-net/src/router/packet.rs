@@ -10,7 +10,7 @@ use super::direct_replies::RouteOffer;
 use crate::{Introducer, NetworkSecret};
 
 /// The first byte of a sealed packet. It changes only if releases cannot run side by side.
-pub const WIRE_VERSION: u8 = 8;
+pub const WIRE_VERSION: u8 = 9;
 /// Fits the minimum MTU of IPv6, 1,280 bytes.
 pub const MAX_PACKET_BYTES: usize = 1232;
 /// The longest payload of a [`Datagram`](crate::Datagram), on any route.

@@ -20,7 +20,7 @@ use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
 use crate::placement::measure_length_through;
 use crate::timeouts::REQUEST_TIMEOUT;
-use crate::voting::protocol::{RecoveryStep, VotingRequest};
+use crate::voting::protocol::{RecoveryStep, Redelivery, VotingRequest};
 
 /// No further try starts after this time, in which membership drops a holder that has died.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
@@ -81,17 +81,17 @@ impl Reconfiguration {
         join_all(requests).await.into_iter().collect()
     }
 
-    /// Has the middle one of `peers`, which are adjacent, ask all of them to deliver their records in
-    /// `ranges`. Returns whether all have done so.
+    /// Has the middle one of `peers`, which are adjacent, ask all of them to deliver their
+    /// records. Returns whether all have done so.
     pub async fn request_group_redelivery(
         self: &Arc<Self>,
         peers: &[Arc<PeerRecord>],
-        ranges: &[AddressRange],
+        redelivery: &Redelivery,
     ) -> bool {
         let step = RecoveryStep::ForwardRedelivery {
             request_id: self.services.environment.with_rng(|rng| rng.random()),
             peer_ids: peers.iter().map(|peer| peer.peer_id()).collect(),
-            ranges: ranges.to_vec(),
+            redelivery: redelivery.clone(),
         };
         let delegate = &peers[peers.len() / 2];
         self.request_step(delegate, step).await.is_ok()
@@ -101,7 +101,7 @@ impl Reconfiguration {
     fn forward_redelivery<'a>(
         self: &'a Arc<Self>,
         peer_ids: &'a [PeerId],
-        ranges: &'a [AddressRange],
+        redelivery: &'a Redelivery,
     ) -> BoxFuture<'a, Result<(), RecoveryError>> {
         let membership = &self.services.membership;
         let requests = peer_ids.iter().map(move |peer_id| async move {
@@ -111,20 +111,20 @@ impl Reconfiguration {
                 own_record => own_record,
             };
             let peer = peer.ok_or(RecoveryError::RingUnreachable)?;
-            (self.request_step(&peer, RecoveryStep::Redeliver(ranges.to_vec()))).await
+            (self.request_step(&peer, RecoveryStep::Redeliver(redelivery.clone()))).await
         });
         Box::pin(async move { join_all(requests).await.into_iter().collect() })
     }
 
-    /// Has `peer` deliver its records in `ranges`. One that membership drops meanwhile is offline.
+    /// Has `peer` deliver its records. One that membership drops meanwhile is offline.
     pub async fn request_redelivery(
         self: &Arc<Self>,
         peer: &PeerRecord,
-        ranges: &[AddressRange],
+        redelivery: &Redelivery,
     ) -> Result<(), RecoveryError> {
         let (membership, started_at) = (&self.services.membership, Instant::now());
         loop {
-            match (self.request_step(peer, RecoveryStep::Redeliver(ranges.to_vec()))).await {
+            match (self.request_step(peer, RecoveryStep::Redeliver(redelivery.clone()))).await {
                 Err(RecoveryError::Network(_)) => membership.report_unreachable(peer.peer_id()),
                 result => return result,
             }
@@ -134,7 +134,7 @@ impl Reconfiguration {
             } else if started_at.elapsed() > RETRY_DURATION {
                 return Err(RecoveryError::DeliveryFailed(
                     peer.machine_id.clone(),
-                    ranges.to_vec(),
+                    redelivery.ranges.clone(),
                 ));
             }
         }
@@ -277,10 +277,17 @@ impl Reconfiguration {
     async fn try_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         match step {
             RecoveryStep::Hold(range) => Box::pin(self.hold_range(*range)).await,
-            RecoveryStep::Redeliver(ranges) => Box::pin(self.redeliver_records(ranges)).await,
+            RecoveryStep::Redeliver(redelivery) => {
+                let (voting, time) = (&self.services.voting, redelivery.recovery_time);
+                (Box::pin(self.redeliver_records(&redelivery.ranges)).await)
+                    .inspect(|()| voting.record_redelivery(time))
+                    .inspect_err(|_| voting.record_recovery(time))
+            }
             RecoveryStep::ForwardRedelivery {
-                peer_ids, ranges, ..
-            } => self.forward_redelivery(peer_ids, ranges).await,
+                peer_ids,
+                redelivery,
+                ..
+            } => self.forward_redelivery(peer_ids, redelivery).await,
             RecoveryStep::Restart(range) => Box::pin(self.try_recovery(*range)).await,
         }
     }

@@ -89,7 +89,10 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
         (is_checked, histories) =
             join(checking, repair.services.voting.refresh_histories(&[range])).await;
         lineages = list_lineages(&histories);
-        progress.has_failed = !is_checked;
+        // Without the history, the job cannot know whether the records need a quorum.
+        let lacks_history = lineages.iter_gaps(range).next().is_some();
+        progress.has_failed =
+            !is_checked || lacks_history && repair.find_missed_recovery().is_some();
         if is_audited(repair, range, &lineages) {
             progress.offered_count = 1;
             return progress;

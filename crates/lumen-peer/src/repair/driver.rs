@@ -33,6 +33,7 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
     let mut slice_changes = repair.slice.watch_slice();
     let mut duty_changes = repair.slice.watch_duties();
     let mut quorum_changes = repair.services.voting.watch_missing_quorums();
+    let mut recovery_changes = repair.services.voting.watch_recovery_times();
     let mut driver = RepairDriver {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
@@ -58,6 +59,9 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
                 // The other side may have had a recovery, which has abandoned saves of this peer.
                 repair.request_task(RepairTask::Audit);
             },
+            Ok(()) = recovery_changes.changed() => if repair.find_missed_recovery().is_some() {
+                repair.request_task(RepairTask::Audit);
+            },
             // Other holders may lack the same record.
             () = repair.replication.wait_for_gossip_repair() => if !repair.services.network.is_saturated() {
                 repair.request_task(RepairTask::Gossip);
@@ -71,6 +75,7 @@ impl RepairDriver {
     /// Applies the slice and the epoch, and starts the due jobs. Returns when the next is due.
     fn update_jobs(&mut self, slice_range: AddressRange) -> Option<Instant> {
         let repair = &self.repair;
+        repair.finish_audit(slice_range);
         let (now, epoch) = (
             Instant::now(),
             repair.services.membership.get_neighborhood().epoch,
@@ -101,10 +106,14 @@ impl RepairDriver {
 }
 
 async fn run_job(repair: Arc<Repair>, job: RepairJob) {
+    let missed_recovery = (repair.find_missed_recovery()).filter(|_| job.task == RepairTask::Audit);
     let mut progress = match job.task {
         RepairTask::Gossip => Box::pin(gossip::run_gossip_job(&repair)).await,
         _ => Box::pin(delivery::run_delivery_job(&repair, job)).await,
     };
+    if let (Some(recovery_time), false) = (missed_recovery, progress.has_failed) {
+        repair.add_audited_range(recovery_time, job.get_passed_range(progress));
+    }
     // Under saturation, records are more often late than lost. Handoff frees space, so it goes on.
     progress.has_repaired &=
         job.task == RepairTask::Handoff || !repair.services.network.is_saturated();
@@ -123,6 +132,7 @@ impl Repair {
         let state = RepairState {
             queue: RepairQueue::new(Instant::now(), random_offset),
             audited_lineages: RingMap::default(),
+            audit_progress: Default::default(),
             retraction_checkpoints: RingMap::default(),
             departure: Weak::new(),
         };

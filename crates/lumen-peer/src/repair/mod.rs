@@ -8,6 +8,7 @@ mod delivery;
 mod driver;
 mod gossip;
 mod leave;
+mod missed_recovery;
 mod queue;
 mod retractions;
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
+use self::missed_recovery::AuditProgress;
 use self::queue::{RepairQueue, RepairTask};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::reads::RetractionCursor;
@@ -68,6 +70,7 @@ struct RepairState {
     queue: RepairQueue,
     /// The lineages under which the holders have confirmed the own saves in this membership epoch.
     audited_lineages: RingMap<Vec<Lineage>>,
+    audit_progress: AuditProgress,
     retraction_checkpoints: RingMap<RetractionCheckpoint>,
     /// Alive while the peer is leaving.
     departure: Weak<Departure>,

@@ -9,6 +9,7 @@ mod missing_quorum;
 mod monitor;
 mod persistence;
 pub mod protocol;
+mod recovery_times;
 mod tasks;
 mod view;
 mod watcher;
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 
 pub use self::missing_quorum::MissingQuorum;
 pub(crate) use self::persistence::{read_ledger, remove_ledger};
+pub(crate) use self::recovery_times::{RecoveryTimes, read_recovery_times};
 pub(crate) use self::view::VoterView;
 pub(crate) use self::watcher::VoterWatcher;
 use crate::Environment;
@@ -64,6 +66,7 @@ pub(crate) struct Voting {
     /// When a view last found the network saturated.
     saturated_at: Mutex<Option<Instant>>,
     ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
+    recovery_times: watch::Sender<RecoveryTimes>,
 }
 
 impl Voting {
@@ -123,7 +126,8 @@ impl Voting {
     pub fn close_ballot(&self, open: OpenBallot, known: &KnownHistories) -> Ballot {
         // A failed disk may have lost any record that the index lists. Its stamps go too: it cannot store a
         // recovery, so its old lineage would block every requester that learns of it.
-        let ballot = self.read_state(|state| state.close_ballot(&open, known));
+        let mut ballot = self.read_state(|state| state.close_ballot(&open, known));
+        ballot.recovery_time = self.get_recovery_times().latest;
         match self.store.has_disk_failed() {
             true => Ballot::default(),
             false => ballot,

@@ -11,9 +11,10 @@ use lumen_quorum::{
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Voting, VotingState};
+use super::{RecoveryTimes, Voting, VotingState};
 use crate::Environment;
 use crate::disk_monitor::DiskMonitor;
 use crate::membership::Membership;
@@ -22,7 +23,7 @@ const STATE_FILE: &str = "voters";
 const FORMAT_VERSION: u16 = 2;
 /// How long the changes that concern no vote of this peer wait, so that they share a write.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(4);
-const RETRY_DELAY: Duration = Duration::from_secs(4);
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// `None` if the file is missing or damaged. A read error may be transient, so it is returned.
 pub(crate) async fn read_ledger(environment: &Environment) -> Result<Option<Ledger>, StoreError> {
@@ -55,6 +56,7 @@ impl Voting {
         membership: Arc<Membership>,
         store: Arc<Store>,
         stored_ledger: Option<Ledger>,
+        recovery_times: RecoveryTimes,
     ) -> Arc<Self> {
         let own_record = membership.get_own_record();
         let own_id = own_record.peer_id();
@@ -88,6 +90,7 @@ impl Voting {
             missing_quorums: Mutex::default(),
             saturated_at: Mutex::default(),
             ranges_without_quorum: Default::default(),
+            recovery_times: watch::Sender::new(recovery_times),
         })
     }
 

@@ -55,19 +55,28 @@ pub enum VotingRequest {
 pub enum RecoveryStep {
     /// Grow the slice over the parts of the range that have no quorum.
     Hold(AddressRange),
-    /// Deliver the records in these ranges to their holders.
-    Redeliver(Vec<AddressRange>),
+    /// Deliver records to their holders.
+    Redeliver(Redelivery),
     /// Ask these neighbors once for [`Self::Redeliver`]. Succeeds only if all of them do.
     ForwardRedelivery {
         /// Random, so that no later pass gets the result of this one.
         request_id: u64,
         /// The peers to ask, which can include the receiver.
         peer_ids: Vec<PeerId>,
-        /// The ranges of each request.
-        ranges: Vec<AddressRange>,
+        /// The content of each request.
+        redelivery: Redelivery,
     },
     /// Give new voters to the parts of the range that have no quorum.
     Restart(AddressRange),
+}
+
+/// What a recovery asks of every online peer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Redelivery {
+    /// The addresses of the records to deliver.
+    pub ranges: Vec<AddressRange>,
+    /// The time of the recovery, in seconds.
+    pub recovery_time: u64,
 }
 
 impl Voting {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Voting, exchange, monitor, persistence};
+use super::{Voting, exchange, monitor, persistence, recovery_times};
 use crate::disk_monitor::DiskMonitor;
 
 impl Voting {
@@ -11,5 +11,7 @@ impl Voting {
         executor.spawn_detached(persistence::run_persistence_loop(self.clone(), disk));
         executor.spawn_detached(monitor::run_monitor_loop(self.clone()));
         executor.spawn_detached(exchange::run_exchange_loop(self.clone()));
+        let changes = self.watch_recovery_times();
+        executor.spawn_detached(recovery_times::run_persistence_loop(self.clone(), changes));
     }
 }

@@ -130,8 +130,7 @@ fn author_audits_its_saves_when_its_slice_has_a_quorum_again() {
 }
 
 #[test]
-#[should_panic(expected = "a saved record is denied after its author is complete")]
-fn known_issue_returning_author_is_complete_before_its_audit_has_delivered_its_records() {
+fn returning_author_is_complete_only_after_its_audit_has_delivered_its_records() {
     run_simulation(1, async |simulation| {
         let (author, range) = start_sparse_ring(&simulation).await;
         let records = create_records_in_range(&simulation, range);

@@ -30,6 +30,14 @@ fn format_status(status: &PeerStatus) -> String {
     let explanation = match status.state {
         _ if status.is_paused => "no network traffic",
         ChunkState::Syncing => "looking for records that this peer missed",
+        ChunkState::Partial
+            if status
+                .chunks
+                .iter()
+                .all(|it| it.state == ChunkState::Complete) =>
+        {
+            "the slice is up to date, but own records are still being delivered after a recovery"
+        }
         ChunkState::Partial => "in sync with the online peers, but older records may be missing",
         ChunkState::Complete => "the slice is up to date",
     };

@@ -113,6 +113,14 @@ impl RepairJob {
     pub fn is_retry(&self) -> bool {
         self.entry.has_failed
     }
+
+    /// The addresses that the job has not left to the next one.
+    pub fn get_passed_range(&self, progress: JobProgress) -> AddressRange {
+        AddressRange::new(
+            self.range.start(),
+            self.range.length() - progress.remaining_length,
+        )
+    }
 }
 
 /// What a job achieved.
@@ -193,6 +201,7 @@ impl RepairQueue {
         let Some(index) = self.running_jobs.iter().position(|job| job.id == job_id) else {
             return;
         };
+        let passed_range = self.running_jobs[index].get_passed_range(progress);
         let RepairJob {
             task,
             range,
@@ -206,8 +215,6 @@ impl RepairQueue {
                 false => MIN_AUDIT_SLOT_COUNT,
             };
         }
-        let passed_length = range.length() - progress.remaining_length;
-        let passed_range = AddressRange::new(range.start(), passed_length);
         for remaining_range in range.subtract(passed_range) {
             self.schedule_range(task, remaining_range, entry);
         }
@@ -221,7 +228,7 @@ impl RepairQueue {
         let entry = self.create_entry(now, interval, progress.has_failed);
         self.schedule_range(task, passed_range, entry);
         if !progress.has_repaired {
-            let pause = task.compute_pause(progress, passed_length);
+            let pause = task.compute_pause(progress, passed_range.length());
             let paused_until = &mut self.paused_until[task as usize];
             *paused_until = (*paused_until).max(started_at + pause);
         }

@@ -285,7 +285,9 @@ impl QuorumCheck {
         drop(fetches);
         let surplus_ids = (units.iter()).flat_map(|unit| unit.surplus_ids.iter().copied());
         round.omitted_ids = Vec::from_iter(surplus_ids.filter(|id| range.contains(id.address())));
-        round.request_ballot(known_histories).await.ok()
+        let ballot = round.request_ballot(known_histories).await.ok()?;
+        (replication.services.voting).record_recovery(ballot.recovery_time);
+        Some(ballot)
     }
 }
 

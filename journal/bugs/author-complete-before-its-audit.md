@@ -1,0 +1,23 @@
+# A returning author was `complete` while voters denied its records
+
+**Found by** the tester of lineages, a model, on real processes. [The first fix](returned-holder-not-spread.md) covered only holders.
+
+**Symptom.** After `lumen recover` had abandoned every replica of a record, its author returned and reported `complete`. Reads gave `not_found` until the author's audit reached that address.
+
+**Cause.** `complete` described only the slice. An author's saves lie all over the ring, and nothing told it that a recovery had happened anywhere.
+
+**Options.**
+
+- Wait for the audit at every start. An audit takes one look-up per slice with a save, so an author of 10,000 records among 40,000 peers would need thousands (arithmetic). Every return would pay for a rare event. Not built.
+- Pass the news on in every ballot that any peer receives. It would outrun the recovery's own request, and start an audit at every online peer while the ranges restart. Not built.
+- **Chosen:** a recovery already asks every online peer to redeliver, so that request now has the recovery's time. Each ballot has the latest time that its voter knows, and only catch-ups read it.
+  The quorum of a returning peer's catch-up overlaps the voters that were online, or their successors, which had a catch-up too.
+
+**Fix.** `recoveries.state` has the latest known time, and the latest after which the peer has delivered its saves. While those differ, a peer with records in unaudited ranges reports at most `partial`.
+
+**Limits.** The file is written in the background, because a stalled disk must not block a recovery. The side of a partition that had no recovery learns the time only in catch-ups, so its authors keep the periodic audit's 6 minutes.
+An author that returns between the redelivery and the restart can finish its audit at one holder, from which gossip spreads the records (by reading).
+
+**Cost.** Wire version 9, and 1 byte per ballot, or 5 after a recovery. A return without a missed recovery waits for nothing.
+
+**Test.** `returning_author_is_complete_only_after_its_audit_has_delivered_its_records`, which was an expected failure before.
