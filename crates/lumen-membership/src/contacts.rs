@@ -185,7 +185,7 @@ impl Contacts {
         seeds
     }
 
-    fn find_ticket_contact(&self, peer_id: PeerId) -> Option<&PeerAddress> {
+    pub fn find_ticket_contact(&self, peer_id: PeerId) -> Option<&PeerAddress> {
         (self.from_tickets.iter()).find(|contact| contact.peer_id == peer_id)
     }
 }

@@ -25,9 +25,9 @@ const INTRODUCED_INTERVAL_FACTOR: u32 = 4;
 /// In a ring of more known ranges than this, many peers share each contact. The intervals then grow
 /// with the ring, so that the load on a ticket's contacts does not.
 const MAX_UNSCALED_RANGE_COUNT: u64 = 4;
-/// Only the neighbors of its position share an unlisted contact, so its interval has this bound in a
+/// Only a ticket's contact can be shared by the whole ring. The interval of any other has this bound in a
 /// ring of any size. It leaves 2 of the 10 minutes after a heal for the merge.
-const MAX_UNLISTED_INTERVAL: Duration = REFRESH_INTERVAL.saturating_mul(8);
+const MAX_UNSHARED_INTERVAL: Duration = REFRESH_INTERVAL.saturating_mul(8);
 /// Covers the longest lists of contacts within 2 minutes, with about 200 B/s.
 const PROBES_PER_TICK: usize = 4;
 /// Listing the contacts costs more than the rest of a tick, and under churn they change in most ticks.
@@ -41,6 +41,8 @@ pub(super) struct AbsentContact {
     pub is_unlisted: bool,
     /// It has recently sent a datagram, so it is online.
     pub is_recent: bool,
+    /// It is from a ticket and not unlisted, so any number of peers may probe it.
+    pub is_shared: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -55,6 +57,7 @@ pub(super) enum LivenessProbe {
 struct ProbeSchedule {
     address: PeerAddress,
     is_unlisted: bool,
+    is_shared: bool,
     interval: Duration,
     due_at: Instant,
     pinged_at: Option<Instant>,
@@ -122,10 +125,7 @@ impl ProbeScheduler {
         self.contacts_set_at = (!self.is_burst_requested).then_some(now);
         self.have_contacts_changed = false;
         self.next_due_at = None;
-        let listed_delay_factor = match std::mem::replace(&mut self.has_initial_contacts, true) {
-            true => CONFIRMED_INTERVAL_FACTOR,
-            false => 1,
-        };
+        let is_initial_list = !std::mem::replace(&mut self.has_initial_contacts, true);
         let scale = RING_LENGTH as f64 / (MAX_UNSCALED_RANGE_COUNT * known_length.max(1)) as f64;
         self.max_interval = MAX_PROBE_INTERVAL.mul_f64(scale.clamp(1.0, f64::from(u16::MAX)));
         let mut earlier_schedules = std::mem::take(&mut self.schedules);
@@ -148,17 +148,17 @@ impl ProbeScheduler {
                             .clamp(SUSPICION_TIMEOUT, MAX_PROBE_INTERVAL),
                         false => self.max_interval,
                     };
-                    let factor = if contact.is_unlisted {
-                        1
-                    } else {
-                        listed_delay_factor
+                    let max_delay = match contact.is_unlisted || is_initial_list {
+                        true => limit_interval(interval, contact.is_shared),
+                        false => interval * CONFIRMED_INTERVAL_FACTOR,
                     };
-                    (interval, now + (interval * factor).mul_f64(rng.random()))
+                    (interval, now + max_delay.mul_f64(rng.random()))
                 }
             };
             self.schedules.entry(peer_id).or_insert(ProbeSchedule {
                 address: contact.address,
                 is_unlisted: contact.is_unlisted,
+                is_shared: contact.is_shared,
                 interval,
                 pinged_at,
                 // The ring may have shrunk since the interval was chosen.
@@ -199,10 +199,8 @@ impl ProbeScheduler {
             } else {
                 1
             };
-            schedule.interval = factor * self.max_interval.min(2 * schedule.interval);
-            if schedule.is_unlisted {
-                schedule.interval = schedule.interval.min(MAX_UNLISTED_INTERVAL);
-            }
+            let interval = factor * self.max_interval.min(2 * schedule.interval);
+            schedule.interval = limit_interval(interval, schedule.is_shared);
             // Without jitter, all peers lost in one partition would be probed at the same time.
             schedule.due_at = now + schedule.interval.mul_f64(rng.random_range(0.5..1.0));
             schedule.pinged_at = Some(now);
@@ -244,11 +242,19 @@ impl ProbeScheduler {
         let schedule = ProbeSchedule {
             address,
             is_unlisted: false,
+            is_shared: false,
             interval: self.max_interval,
             due_at: now + self.max_interval * CONFIRMED_INTERVAL_FACTOR,
             pinged_at: None,
         };
         self.schedules.insert(schedule.address.peer_id, schedule);
+    }
+}
+
+fn limit_interval(interval: Duration, is_shared: bool) -> Duration {
+    match is_shared {
+        true => interval,
+        false => interval.min(MAX_UNSHARED_INTERVAL),
     }
 }
 
@@ -259,11 +265,16 @@ mod tests {
     use super::*;
     use crate::create_connected_address;
 
+    /// Values of `is_unlisted` and `is_shared`.
+    const UNLISTED: (bool, bool) = (true, false);
+    const DISTANT: (bool, bool) = (false, false);
+    const FROM_TICKET: (bool, bool) = (false, true);
+
     /// The seconds at which each of `contact_count` silent contacts is pinged within an hour.
     fn record_ping_times(
         contact_count: u8,
         known_length: u64,
-        is_unlisted: bool,
+        (is_unlisted, is_shared): (bool, bool),
     ) -> BTreeMap<PeerId, Vec<u64>> {
         let (mut scheduler, start) = (ProbeScheduler::default(), Instant::now());
         let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(1);
@@ -273,6 +284,7 @@ mod tests {
                 address: create_connected_address(PeerId([index; 32])),
                 is_unlisted,
                 is_recent: false,
+                is_shared,
             });
             let now = start + Duration::from_secs(seconds);
             scheduler.set_contacts(contacts, known_length, 0, now, &mut rng);
@@ -291,7 +303,7 @@ mod tests {
 
     #[test]
     fn longest_lists_of_a_small_ring_are_probed_every_two_minutes() {
-        for times in record_ping_times(240, RING_LENGTH, true).values() {
+        for times in record_ping_times(240, RING_LENGTH, UNLISTED).values() {
             // New contacts take precedence until their intervals have grown.
             let mut pairs = times.windows(2).filter(|pair| pair[0] >= 600);
             assert!(pairs.all(|pair| pair[1] - pair[0] <= 122), "{times:?}");
@@ -300,26 +312,33 @@ mod tests {
 
     #[test]
     fn probes_decay_further_in_a_large_ring() {
-        let count_pings = |known_length, is_unlisted| {
-            record_ping_times(1, known_length, is_unlisted)[&PeerId([0; 32])].len()
-        };
-        assert!((44..=56).contains(&count_pings(RING_LENGTH, true)));
-        assert!(count_pings(RING_LENGTH / 600, true) <= 16);
-        assert!(count_pings(RING_LENGTH / 60, false) <= 4);
+        let count_pings =
+            |known_length, kind| record_ping_times(1, known_length, kind)[&PeerId([0; 32])].len();
+        assert!((44..=56).contains(&count_pings(RING_LENGTH, UNLISTED)));
+        assert!(count_pings(RING_LENGTH / 600, UNLISTED) <= 16);
+        assert!(count_pings(RING_LENGTH / 60, FROM_TICKET) <= 4);
     }
 
     #[test]
     fn large_ring_probes_an_unlisted_contact_every_eight_minutes() {
-        let times = &record_ping_times(1, RING_LENGTH / 600, true)[&PeerId([0; 32])];
+        let times = &record_ping_times(1, RING_LENGTH / 600, UNLISTED)[&PeerId([0; 32])];
         let times = [times.as_slice(), &[3600]].concat();
         let mut pairs = times.windows(2);
         assert!(pairs.all(|pair| pair[1] - pair[0] <= 482), "{times:?}");
     }
 
     #[test]
+    fn large_ring_probes_a_distant_contact_every_eight_minutes() {
+        let times = &record_ping_times(1, RING_LENGTH / 600, DISTANT)[&PeerId([0; 32])];
+        let times = [&[0], times.as_slice(), &[3600]].concat();
+        let mut pairs = times.windows(2);
+        assert!(pairs.all(|pair| pair[1] - pair[0] <= 482), "{times:?}");
+    }
+
+    #[test]
     #[should_panic(expected = "the only contact is not probed for over 10 minutes")]
-    fn known_issue_large_ring_probes_a_contact_outside_the_known_range_late() {
-        let times = &record_ping_times(1, RING_LENGTH / 60, false)[&PeerId([0; 32])];
+    fn known_issue_large_ring_probes_a_contact_of_a_ticket_late() {
+        let times = &record_ping_times(1, RING_LENGTH / 60, FROM_TICKET)[&PeerId([0; 32])];
         assert!(
             times.windows(2).all(|pair| pair[1] - pair[0] <= 600),
             "the only contact is not probed for over 10 minutes"

@@ -97,6 +97,11 @@ fn list_absent_contacts(state: &MembershipState, recent_ids: Vec<PeerId>) -> Vec
         .chain(unlisted_ids.copied().map(create_connected_address))
         .map(|address| AbsentContact {
             is_unlisted: state.is_unlisted(address.peer_id),
+            is_shared: !state.is_unlisted(address.peer_id)
+                && state
+                    .contacts
+                    .find_ticket_contact(address.peer_id)
+                    .is_some(),
             is_recent: recent_ids.binary_search(&address.peer_id).is_ok(),
             address,
         })

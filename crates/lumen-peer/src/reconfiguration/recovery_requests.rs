@@ -19,6 +19,7 @@ use super::recovery_results::{RecoveryError, RecoveryStepResponse};
 use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
 use crate::placement::measure_length_through;
+use crate::reachability::count_required_machines;
 use crate::timeouts::REQUEST_TIMEOUT;
 use crate::voting::protocol::{RecoveryStep, Redelivery, VotingRequest};
 
@@ -33,6 +34,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(60);
 /// The further wait for the holders that are no voters. It covers one probe of their lineages.
 const HOLDER_SETTLING_TIMEOUT: Duration = Duration::from_secs(6);
+/// The further wait for enough voters, which full disks can prevent.
+const GROWTH_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if its step is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
@@ -226,7 +229,27 @@ impl Reconfiguration {
         };
         (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::HoldersChanged)?;
         let _ = timeout(HOLDER_SETTLING_TIMEOUT, self.wait_for_holders(*range)).await;
+        let _ = timeout(GROWTH_TIMEOUT, self.wait_for_voters(*range)).await;
         Ok(())
+    }
+
+    /// Waits until `range` survives the loss of a voter, or each machine with room votes there. A recovery
+    /// names only the remaining holders, which can be one.
+    async fn wait_for_voters(&self, range: AddressRange) {
+        let (membership, voting) = (&self.services.membership, &self.services.voting);
+        loop {
+            let (neighborhood, own_record) =
+                (membership.get_neighborhood(), membership.get_own_record());
+            let peers = neighborhood.neighbors.iter().chain([&own_record]);
+            let machine_count = count_required_machines(peers.filter(|it| can_store_slice(it)));
+            let histories = voting.get_ledger().histories().clip_to_ranges(&[range]);
+            if (histories.iter().flat_map(|it| it.1.iter_configurations()))
+                .all(|it| it.voters().len() >= machine_count)
+            {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Waits until no holder of `range` stamps a second lineage. One that is no voter does not keep the

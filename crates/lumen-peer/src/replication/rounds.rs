@@ -23,7 +23,7 @@ const MAX_BACKGROUND_ROUND_WAIT: Duration = Duration::from_secs(30);
 
 /// What the caller of a background round learns of it.
 pub(crate) enum BackgroundRoundResult {
-    Finished(RoundOutcome),
+    Finished(Box<RoundOutcome>),
     /// Running rounds of either side do the same work, or the round is slow and continues by itself.
     Postponed,
     /// The round failed, or the remote peer was silent.
@@ -65,7 +65,7 @@ pub(crate) async fn run_background_round(
     tokio::select! {
         biased;
         result = &mut round => return match result {
-            Ok(outcome) => BackgroundRoundResult::Finished(outcome),
+            Ok(outcome) => BackgroundRoundResult::Finished(Box::new(outcome)),
             Err(SyncError::Refused(Refusal::Busy)) => BackgroundRoundResult::Postponed,
             Err(_) => BackgroundRoundResult::Failed,
         },
