@@ -10,4 +10,4 @@
 
 **Test.** `new_media_file_in_an_archive_causes_no_question` and `question_about_an_unread_file_of_an_archive_has_a_remedy_that_keeps_the_rows`.
 
-**Cost.** A new file in any other format, such as GPX, still asks once. So does hiding an unread sheet: `known_issue_hiding_a_known_unread_sheet_causes_a_question`.
+**Cost.** A new file in any other format, such as GPX, still asks once.

@@ -10,4 +10,4 @@
 
 **Test.** `rows_in_a_nested_json_collection_are_withdrawn_only_after_a_question` and `rows_in_an_xml_file_or_a_formerly_empty_one_are_withdrawn_only_after_a_question`.
 
-**Cost.** New metadata that is nested two levels deep in a wrapper asks once. A single row that moves to a sheet of notes is still withdrawn, as in `known_issue_row_that_moves_to_a_known_unread_table_is_withdrawn`.
+**Cost.** New metadata that is nested two levels deep in a wrapper asks once.

@@ -14,4 +14,11 @@ An entry in an unsupported format counts too; metadata, photos and recordings do
 
 **Cost.** One question if a correction coincides with a new unread file or array, or with hiding an unread sheet.
 
-**Still open.** A row that moves to a known unread table counts as deleted, for [the earlier reason](import-withdraws-doubtful-rows.md): `known_issue_row_that_moves_to_a_known_unread_table_is_withdrawn`.
+## A row that moved to a known unread table
+
+An answer covered a table's name, so such a row counted as deleted. It now covers the table's content: the CRC-32 and size of an archive's entry, the items of a JSON collection, or the entered values of a sheet. A table that a reader does not hash is a new doubt each time.
+That replaces the cause of the omission in the hash, so hiding an unread sheet no longer asks. Asking only about withdrawals without a successor was rejected: a moved row and a similar new one look like a correction.
+
+**Cost.** One question if a withdrawal coincides with an edit of an unread table, and every unread sheet is parsed. The results of formulas do not count, because a summary would ask at each correction. A row that is copied to such a table, and deleted only after another import, counts as deleted.
+
+**Tests.** `changed_result_of_a_formula_in_an_unread_sheet_causes_no_question`, `hiding_a_known_unread_sheet_causes_no_question` and `row_that_moves_to_a_known_unread_table_is_withdrawn_only_after_a_question`.

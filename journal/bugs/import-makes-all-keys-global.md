@@ -8,6 +8,6 @@
 
 **Fix.** Each key has its own `KeyKind`. Only a UUID or a URI matches a record of another file by itself. A serial number is a guess, so it causes a question about a withheld row, and matches a record only if the other cells are equal too. A number that starts with a date counts only beside another serial number. Deleting serial numbers was rejected, because withheld rows of GBIF and iNaturalist would leak again.
 
-**Test.** `row_number_beside_a_global_key_or_after_a_date_identifies_no_row_of_another_file` and `equal_serial_number_causes_no_advice_to_withdraw_a_record_of_another_file`.
+**Test.** `row_number_beside_a_global_key_or_after_a_date_identifies_no_row_of_another_file` and `equal_serial_number_neither_withdraws_a_record_of_another_file_nor_calls_the_row_public`.
 
-**Cost.** Two cases are as before serial numbers counted: `known_issue_edited_private_row_with_a_public_serial_number_is_reported_as_dropped` and `known_issue_serial_numbers_that_all_start_with_a_date_identify_no_withheld_row`. Each key of a row or record is classified; that time was not measured.
+**Cost.** Two cases were as before serial numbers counted, until the fixes for [private rows](import-changed-flag-counts-as-dropped.md) and [short keys](import-short-key-leaks.md). Each key of a row or record is classified; that time was not measured.

@@ -1,11 +1,18 @@
-# An older copy on a second computer ends the question about withheld rows
+# An older copy, a new source or a restore ended the question about withheld rows
 
-**Found by** the second import tester, a model, on real processes. **Open.**
+**Found by** the second import tester and the operator tester, both models, on real processes.
 
-**Symptom.** On a second computer, an import without new rows is followed by one that publishes the withheld last row. A new `--source` publishes it too. Stdin with the newest row first asks at every import.
+**Symptom.** On a second computer, an import without new rows was followed by one that published the withheld last row. A new `--source` published it too, and so did a data directory that was restored from before the import that withheld it.
 
-**Cause.** Only the first import of a dataset asks, and only about its new rows. Another source has no equal records, and stdin stores no answer.
+**Cause.** Only the first import of a dataset asked, and only about its new rows. Another source has no equal records.
 
-**Attempt.** The dataset stored that the question was still due, and its first import with new rows asked about all of them. That called corrections of published rows withheld, and failed existing tests of a second computer, so it was undone. A fix must exempt the rows that correct a record.
+**First attempt.** The dataset stored that the question was still due, and its first import with new rows asked about all of them. That called corrections of published rows withheld, so it was undone.
 
-**Tests.** `known_issue_older_copy_ends_the_question_about_last_rows_on_a_second_computer`, `known_issue_new_source_publishes_a_withheld_row_on_a_second_computer` and `known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer`.
+**Fix.** The question becomes due whenever a dataset adopts records of an import that the peer does not know, or starts as a copy of such records or of a dataset with a due question.
+It stays due until an import has a new row that neither corrects nor copies a record. It is asked last, so the answer `--replace` can first show that rows are corrections.
+
+**Cost.** On a second computer, the first appended row of each dataset asks once, also if the unedited file was imported before. Two computers that take turns with one file ask whenever an import has both the other's rows and new ones.
+
+**Tests.** `older_copy_does_not_end_the_question_about_last_rows_on_a_second_computer`, `new_source_asks_about_a_withheld_row_on_a_second_computer` and `restored_data_directory_asks_about_the_last_rows_of_a_later_import`.
+
+**Open.** Stdin stores no answer, so with the newest row first it asks at every import: `known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer`. For the same reason it does not ask under a new source.

@@ -8,4 +8,4 @@
 
 **Fix.** If more than half of the file's rows equal those of another source, its private rows are compared with that source too. The note then says that the row is public, and names `lumen withdraw`. `--replace` still withdraws no record of another source.
 
-**Test.** `row_that_is_public_without_a_source_is_not_reported_as_dropped`. It also shows that one equal row of another day's list causes no note.
+**Test.** `row_that_is_public_without_a_source_is_not_reported_as_dropped`. The threshold of half the rows was [deleted later](import-changed-flag-counts-as-dropped.md).

@@ -22,7 +22,7 @@ A doubt has no record once an import has found every record among its public row
 | A key proves a correction | Unsound. A formula renumbers the rows after an insertion, the hidden last row gets a new key, and another row "corrects" its record. |
 | Equal cells prove that a row is private | Unsound. Of two identical rows, one gets a clear mark and one is hidden, and both records match the first. |
 | Ask beside any doubt, and store nothing | A file with a permanent filter or lookup sheet asks at each correction, so scripts would always pass the answer. |
-| Hash an unread table's content | Each edit of June would make the next correction of May ask. So a row that is moved to a known unread sheet counts as deleted. |
+| Hash an unread table's content | Each edit of June would make the next correction of May ask. Rejected at first, and [adopted later](import-ignores-unread-tables.md), because a moved row was lost. |
 
 The model test also showed a needless question: after an import without `--table`, naming every sheet counted as omitting one. The dataset now stores the tables that it has read.
 

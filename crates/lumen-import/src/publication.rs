@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use fs_err::File;
 use indicatif::ProgressBar;
-use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, RecordId, SecretKey, Timestamp};
+use lumen_core::{
+    IdPrefix, MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, Record, RecordId, SecretKey, Timestamp,
+};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles, add_path_to_error, retry_with_directory_reserve};
 use parking_lot::Mutex;
@@ -21,7 +23,7 @@ use super::comparison::stamp::replace_valid_stamp;
 use super::comparison::{
     AuthorRecords, Comparison, ImportPlan, PENDING_WRITES, PublishedRow, list_write_ids,
 };
-use super::datasets::{Datasets, IdSet, Settings};
+use super::datasets::{Datasets, IdSet, Settings, mark_unlogged_records};
 use super::quota::check_disk_quota;
 use super::recorder::ImportRecorder;
 use super::signing::RowSigner;
@@ -78,7 +80,9 @@ pub async fn run_import(
                 let submitter = Submitter::start(client, progress, options.dry_run).await?;
                 let publisher = submitter.as_ref().zip(recorder.as_ref());
                 let (summary, report) = match file.summary.format {
-                    ImportFormat::Records => restore_backup(client, publisher, &file).await?,
+                    ImportFormat::Records => {
+                        restore_backup(client, data_directory, publisher, &file).await?
+                    }
                     _ => {
                         let comparison =
                             block_in_place(|| Comparison::new(&file, &settings, &datasets))?;
@@ -141,19 +145,28 @@ type Publisher<'a> = Option<(&'a Submitter<'a>, &'a ImportRecorder)>;
 /// Submits the whole backup, because the holders may have lost own records too.
 async fn restore_backup(
     client: &Client,
+    data_directory: &Path,
     publisher: Publisher<'_>,
     file: &ValidatedFile,
 ) -> anyhow::Result<(FileSummary, ImportReport)> {
     let mut own_ids = list_write_ids(client, Default::default()).await?;
+    let (author, mut adds_author_records) = (read_author_key(data_directory)?.public_key(), false);
     let measure_record = |record: &[u8]| {
         let id = RecordId::from_record_bytes(record).prefix();
-        own_ids.insert(id).then_some(record.len())
+        own_ids.insert(id).then_some(())?;
+        adds_author_records = adds_author_records
+            || Record::decode(record.to_vec().into()).is_ok_and(|it| it.author() == author);
+        Some(record.len())
     };
     let mut report = ImportReport::default();
     report.new_count = check_disk_quota(client, file, measure_record).await?;
     report.duplicate_count = file.summary.row_count - report.new_count;
     let mut summary = file.summary.clone();
     if let Some((submitter, recorder)) = publisher {
+        if adds_author_records {
+            block_in_place(|| mark_unlogged_records(data_directory))
+                .context("no record was restored")?;
+        }
         start_phase(submitter.progress, "Saving", file.summary.row_count as u64);
         recorder.start_publication(file, report, None, None).await?;
         let retractions = block_in_place(|| withdrawals::FileRetractions::read_file(file))?;

@@ -1,7 +1,7 @@
 //! Applies the options that name tables and lines. A name or number that matches nothing is an
 //! error, because the user meant another one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ImportOptions, Question, QuestionKind, format_count, format_flag, format_names};
 
@@ -9,8 +9,8 @@ pub struct Selection<'a> {
     options: &'a ImportOptions,
     /// The values of `--table` that have matched.
     pub matched_tables: Vec<String>,
-    /// The tables that the file is known to have, without those that were read.
-    pub unread_tables: BTreeSet<String>,
+    /// The tables that the file is known to have, without those that were read, and the hash of each one's content.
+    pub unread_tables: BTreeMap<String, u64>,
     /// The values of `--skip-lines` and `--keep-lines` that have not matched yet.
     unmatched_lines: BTreeSet<u64>,
     skipped_row_count: usize,
@@ -22,7 +22,7 @@ impl<'a> Selection<'a> {
         Self {
             options,
             matched_tables: Vec::new(),
-            unread_tables: BTreeSet::new(),
+            unread_tables: BTreeMap::new(),
             unmatched_lines: lines.copied().collect(),
             skipped_row_count: 0,
         }
@@ -30,7 +30,10 @@ impl<'a> Selection<'a> {
 
     /// Returns those of `names` that `--table` selects. Each of `names` is unread until its reader starts it.
     pub fn find_selected_tables(&mut self, names: &[String]) -> Vec<String> {
-        self.unread_tables.extend(names.iter().cloned());
+        for name in names {
+            // Until its reader hashes it, the table differs from that of every earlier import.
+            (self.unread_tables.entry(name.clone())).or_insert_with(rand::random);
+        }
         let mut names = names.to_vec();
         names.retain(|name| self.options.table.contains(name));
         self.matched_tables.extend_from_slice(&names);

@@ -41,7 +41,8 @@ pub(super) struct RowDetails {
     /// Every omitted row that has no certain mark, and that no option names by its line.
     pub doubtful_rows: Vec<DoubtfulRow>,
     /// The names of the sheets, JSON arrays and archive entries that may have rows, and are not read.
-    pub unread_tables: std::collections::BTreeSet<String>,
+    /// Each has the hash of its content.
+    pub unread_tables: std::collections::BTreeMap<String, u64>,
     /// The dropped rows, the skipped ones, and the observations after `--last-line`.
     pub omitted_rows: Vec<OmittedRow>,
     /// By row index, the [`RowHashes::content`]. Empty unless this import or an earlier one omits rows.

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::questions::format_examples;
 use super::{Comparison, ImportPlan};
-use crate::datasets::{Dataset, OTHER_TABLES, PUBLISHED_ROWS, hash_texts};
+use crate::datasets::{Dataset, OTHER_TABLES, PUBLISHED_ROWS};
 use crate::stable_hash::{hash_sequence, hash_value};
 use crate::{Question, QuestionKind, format_count, format_names};
 
@@ -16,7 +16,7 @@ const MAX_CAUSE_COUNT: usize = 5;
 
 /// A row that the import omits, although the user may not have meant that.
 pub struct DoubtfulRow {
-    /// The [`hash_texts`] of the cells that it would be published with.
+    /// The [`hash_texts`](crate::datasets::hash_texts) of the cells that it would be published with.
     pub content_hash: u64,
     pub location: String,
     pub cause: String,
@@ -30,12 +30,8 @@ impl Comparison<'_> {
     fn hash_doubts(&self) -> impl Iterator<Item = u64> {
         let sources_hash = hash_sequence(self.sources.iter().sorted());
         let rows = self.file.details.doubtful_rows.iter();
-        // The cause changes if a sheet of notes becomes a table.
-        let hash_table = |name: &String| {
-            let table = self.file.summary.tables.iter().find(|it| it.name == *name);
-            let cause = table.and_then(|table| table.omission_cause.as_deref());
-            !hash_texts([name, cause.unwrap_or_default()])
-        };
+        // A row can move to a known table, so an answer covers only the content of its time.
+        let hash_table = |(name, hash): (&String, &u64)| hash_value((name.as_str(), *hash));
         (rows.map(|row| row.content_hash))
             .chain(self.file.details.unread_tables.iter().map(hash_table))
             .map(move |hash| hash_value((sources_hash, hash)))
@@ -122,7 +118,7 @@ impl Comparison<'_> {
             return None;
         }
         let states = (self.list_answer_states()).split_off(file.details.doubtful_rows.len());
-        let tables = file.details.unread_tables.iter().zip(states);
+        let tables = file.details.unread_tables.keys().zip(states);
         let tables = tables.filter(|(_, is_answered)| !is_answered);
         let names = Vec::from_iter(tables.map(|(name, _)| name));
         let cause = if settings.omits_imported_table() {

@@ -18,12 +18,13 @@ use super::digest_cache::{DigestCache, NO_DIGEST, PARTITION_COUNT, RETRACTION_DI
 use super::published_rows::{PublishedRows, SAMPLE_RECORD_COUNT};
 use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 use super::{Comparison, ImportPlan};
-use crate::datasets::IdSet;
+use crate::datasets::{IdSet, mark_unlogged_records, may_have_unlogged_records};
 use crate::{DuplicateCheck, QuestionKind, start_phase};
 
 /// With fewer own records per row of the file, reading them all costs about as much as selecting some.
 const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
 const CONCURRENT_PARTITION_COUNT: usize = 4;
+pub(super) const NETWORK_PHASE: &str = "Searching the network";
 const STAMP_ERROR: &str = "nothing was published: cannot update the import stamp";
 const UNCOVERED_ERROR: &str = "nothing was published, because the author's earlier records cannot all be listed. \
     Retry later, or pass --duplicate-check local if no other peer has imported these rows";
@@ -60,12 +61,7 @@ impl AuthorRecords<'_> {
             RecordScope::Selection(ids) => ("Reading", select_writes(Some(ids), false)),
             RecordScope::Pending => ("Reading", select_writes(None, true)),
             RecordScope::Local => ("Reading", select_writes(None, false)),
-            RecordScope::Network => {
-                let mut parameters = Box::<ListParameters>::default();
-                (parameters.author, parameters.retractions) = (Some(author), Some(true));
-                parameters.unmatched_retractions = Some(true);
-                ("Searching the network", Listing::Network(parameters))
-            }
+            RecordScope::Network => (NETWORK_PHASE, select_author(author)),
         };
         let visit_own_records = |mut page: Vec<Record>| {
             page.retain(|record| record.author() == author);
@@ -96,6 +92,14 @@ impl AuthorRecords<'_> {
     }
 }
 
+/// The records and retractions of `author` in the network.
+pub(super) fn select_author(author: PublicKey) -> Listing {
+    let mut parameters = Box::<ListParameters>::default();
+    (parameters.author, parameters.retractions) = (Some(author), Some(true));
+    parameters.unmatched_retractions = Some(true);
+    Listing::Network(parameters)
+}
+
 /// Without `ids`, it selects all own records.
 pub fn select_writes(ids: Option<IdSet>, pending: bool) -> Listing {
     let ids = ids.map(|ids| ids.into_iter().sorted_unstable().collect());
@@ -110,12 +114,20 @@ impl Comparison<'_> {
         if !options.dry_run {
             prepare_stamp(directory).context(STAMP_ERROR)?;
         }
+        // A valid stamp is evidence enough for new rows, but not for saying that a row is no longer public.
+        let removes_rows = options.replace || !self.file.details.dropped_rows.is_empty();
+        let has_failed_search = removes_rows
+            && options.duplicate_check.is_none()
+            && !records.verify_stamp(directory).await?;
         let mut searches_network = match options.duplicate_check {
             Some(scope) => scope == DuplicateCheck::Network,
             None => needs_network_search(directory)?,
         };
         let min_record_count = MIN_RECORDS_PER_ROW_FOR_SELECTION * self.identities.len() as u64;
         let mut selects = client.get_status().await?.store.own_record_count >= min_record_count;
+        // No digest selects the record of a private row, or an unlogged one.
+        selects &=
+            self.file.details.dropped_rows.is_empty() && !may_have_unlogged_records(directory)?;
         loop {
             selects &= !searches_network;
             let (rows, has_remote_rows) =
@@ -141,8 +153,12 @@ impl Comparison<'_> {
             if has_remote_rows {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
             } else if !options.dry_run && (searches_network || is_stamp_valid(directory)) {
+                if plan.has_unsigned_records && !is_stamp_valid(directory) {
+                    mark_unlogged_records(directory).context(STAMP_ERROR)?;
+                }
                 commit_stamp(directory).context(STAMP_ERROR)?;
             }
+            plan.has_failed_search = has_failed_search && !searches_network;
             plan.has_logged_omission = self.find_logged_omission(client, &plan).await?;
             block_in_place(|| self.check_plan(&plan))?;
             // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.
@@ -193,7 +209,9 @@ impl Comparison<'_> {
             false => (RecordScope::Local, 0),
         };
         let (mut rows, mut own_ids) = (PublishedRows::default(), IdSet::default());
-        rows.network_records = searches_network.then(Default::default);
+        let may_have_unlogged_rows =
+            searches_network || may_have_unlogged_records(&self.datasets.data_directory)?;
+        rows.network_records = may_have_unlogged_rows.then(Default::default);
         let add_page = |page: Vec<Record>| {
             own_ids.extend(
                 page.iter()

@@ -11,6 +11,7 @@ mod listing;
 mod plan;
 mod published_rows;
 mod questions;
+mod remote_records;
 mod reused_answers;
 pub mod stamp;
 mod withheld_questions;
@@ -36,6 +37,7 @@ pub use plan::ImportPlan;
 pub use published_rows::PublishedRow;
 #[cfg(test)]
 pub use published_rows::PublishedRows;
+pub use remote_records::FAILED_SEARCH_NOTE;
 pub use withheld_rows::hash_column_names;
 
 use crate::columns::hash_column_name;
@@ -63,6 +65,8 @@ pub struct Comparison<'a> {
     key_columns: Vec<u64>,
     /// The row index of each key.
     pub keys: foldhash::HashMap<u64, usize>,
+    /// Whether a key column names something else than a recurring entity.
+    names_observation: bool,
     /// The highest kind among the keys, if they name observations.
     max_key_kind: KeyKind,
     /// Indexes into the dropped rows, by their ignored columns and digest.
@@ -131,6 +135,7 @@ impl<'a> Comparison<'a> {
             identities,
             key_columns,
             keys: Default::default(),
+            names_observation,
             max_key_kind: KeyKind::Short,
             dropped_digests: Default::default(),
             dropped_keys: Default::default(),
@@ -183,6 +188,7 @@ impl<'a> Comparison<'a> {
         let mut dataset = settings.update_dataset(self.file, !self.keys.is_empty(), now)?;
         dataset.unproven_ids = Some(plan.unproven_ids.iter().copied().sorted().collect());
         dataset.unlogged_record_sum = plan.unlogged_sum.unwrap_or(dataset.unlogged_record_sum);
+        dataset.has_unknown_options = plan.has_unknown_options && plan.unseen_indexes.is_empty();
         self.update_answered_doubts(&mut dataset, plan);
         // Only an import with new rows has asked about the withheld ones.
         let stored_dataset = settings.get_stored_dataset().filter(|_| !has_new_rows);

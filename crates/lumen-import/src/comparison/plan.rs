@@ -34,16 +34,21 @@ pub struct ImportPlan {
     pub equal_rows: Vec<(usize, Option<u32>)>,
     /// The index and the timestamp of those that were imported by an earlier release or another peer.
     pub unlogged_rows: Vec<(usize, Timestamp)>,
-    /// Whether no stored dataset has the options, and no import on this peer has published those rows.
+    /// Whether an import with unknown options has published rows of the file, and the dataset has not yet asked
+    /// about the rows that it may have withheld.
     pub has_unknown_options: bool,
+    /// With such options: the ascending indexes of the new rows that neither correct nor copy a record.
+    pub unseen_indexes: Vec<usize>,
     /// Whether the import log shows that the import of those rows omitted lines.
     pub has_logged_omission: bool,
     /// The ascending indexes of the rows whose key is published with other values.
     pub changed_indexes: Vec<usize>,
     /// The ascending indexes of the dropped private rows that are published.
     pub exposed_indexes: Vec<usize>,
-    /// Whether one of those is published under another source, of which the file is a copy.
-    pub is_exposed_by_other_source: bool,
+    /// The other dropped private rows that may be published, in ascending order: each index with such a record.
+    pub possibly_exposed_rows: Vec<(usize, RecordId)>,
+    /// The tags of the other datasets with a record that has the key of a row.
+    pub equal_key_tags: foldhash::HashSet<u32>,
     /// With `--replace`: the records to withdraw, each with the index of the row that corrects it.
     pub withdrawals: Vec<(PublishedRow, Option<usize>)>,
     /// The records that the file may change, lack or mark as private, but that are no members, each with
@@ -53,6 +58,10 @@ pub struct ImportPlan {
     pub unproven_ids: IdSet,
     /// The next value of [`Dataset::unlogged_record_sum`](crate::datasets::Dataset::unlogged_record_sum).
     pub unlogged_sum: Option<u64>,
+    /// Whether a listing of all records of the author has some that no import of this peer has signed.
+    pub has_unsigned_records: bool,
+    /// Whether the search for the records of another computer was needed, but has failed.
+    pub has_failed_search: bool,
     /// The rows that are published with another timestamp than the timestamp column gives.
     pub retimed_count: usize,
     /// The members that are not compared, because they have another source.
@@ -81,6 +90,23 @@ pub struct ImportPlan {
 impl ImportPlan {
     pub fn is_new(&self, row_index: usize) -> bool {
         self.timestamp_offsets[row_index].is_some()
+    }
+
+    /// `paired_ids` are the records that equal a public row of the file.
+    fn select_possibly_exposed_rows(
+        &mut self,
+        published: &PublishedRows,
+        paired_ids: impl Iterator<Item = IdPrefix>,
+    ) {
+        let withdrawn_ids = self.withdrawals.iter().map(|(row, _)| row.get_id());
+        let excluded_ids = IdSet::from_iter(paired_ids.chain(withdrawn_ids));
+        let records = published.private_row_records.iter().filter(|(id, index)| {
+            !excluded_ids.contains(&id.prefix())
+                && !published.withdrawn_ids.contains(&id.prefix())
+                && (self.exposed_indexes.binary_search(&(*index as usize))).is_err()
+        });
+        let rows = records.map(|&(id, index)| (index as usize, id)).sorted();
+        self.possibly_exposed_rows = rows.dedup_by(|left, right| left.0 == right.0).collect();
     }
 
     fn update_new_indexes(&mut self) {
@@ -119,12 +145,7 @@ impl Comparison<'_> {
                 .copied(),
         )
         .chain(published.copied_records.iter().map(|entry| entry.0))
-        .chain(
-            published
-                .copied_private_records
-                .iter()
-                .map(|((id, _), _)| *id),
-        );
+        .chain(published.equal_key_ids.iter().copied());
         let owners = self.datasets.find_owners(&ids.collect())?;
         let mut plan = ImportPlan {
             unproven_ids: &self.unproven_ids - withdrawn_ids,
@@ -134,8 +155,8 @@ impl Comparison<'_> {
             ..ImportPlan::default()
         };
         // Two sources can have a few equal rows.
-        let get_group =
-            |(id, source): &(IdPrefix, u64)| (*owners.get(id).unwrap_or(&NO_TAG), *source);
+        let get_tag = |id: &IdPrefix| *owners.get(id).unwrap_or(&NO_TAG);
+        let get_group = |(id, hashes): &(IdPrefix, RowHashes)| (get_tag(id), hashes.source);
         let group_counts = published
             .copied_records
             .iter()
@@ -143,14 +164,12 @@ impl Comparison<'_> {
             .into_iter();
         let copied_groups = group_counts.filter(|(_, count)| 2 * count > self.identities.len());
         (plan.copied_groups).extend(copied_groups.map(|(group, _)| group));
-        for (record, index) in &published.copied_private_records {
-            if plan.copied_groups.contains(&get_group(record)) && !withdrawn_ids.contains(&record.0)
-            {
-                plan.exposed_indexes.push(*index as usize);
-                plan.is_exposed_by_other_source = true;
-            }
-        }
+        let has_unlogged_original = (published.copied_records.iter()).any(|record| {
+            !owners.contains_key(&record.0) && plan.copied_groups.contains(&get_group(record))
+        });
+        plan.equal_key_tags = published.equal_key_ids.iter().map(get_tag).collect();
         let rows = self.take_unequal_rows(&mut published, &owners, pending_ids, &mut plan);
+        let unequal_ids = IdSet::from_iter(rows.iter().map(PublishedRow::get_id));
         plan.has_all_published_rows = public_ids.len() - rows.len() == published.total_count;
         if self.may_ask_about_copy() {
             plan.similar_dataset = find_similar_dataset(self, &published, &owners, &plan)?;
@@ -162,6 +181,10 @@ impl Comparison<'_> {
         self.select_foreign_rows(other_rows, &members, &recent_ids, &owners, &mut plan);
         let mut missing_rows = self.classify_rows(members, &owners, pending_ids, &mut plan);
         self.pair_corrections(&published, &mut plan)?;
+        if !published.private_row_records.is_empty() {
+            let paired_ids = public_ids.iter().filter(|id| !unequal_ids.contains(id));
+            plan.select_possibly_exposed_rows(&published, paired_ids.copied());
+        }
         plan.missing_count = missing_rows.len();
         if self.settings.options.replace {
             let rows = plan.withdrawals.iter().filter(|it| it.1.is_none());
@@ -181,16 +204,40 @@ impl Comparison<'_> {
         };
         let examples = missing_rows.iter().filter_map(describe_row);
         plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
-        // Stdin has no first import, and would ask about each row of `lumen put` on the only computer.
-        let is_first_import = match self.settings.dataset {
-            Some(_) => self.settings.get_stored_dataset().is_none(),
-            None => is_author_key_imported(&self.datasets.data_directory)?,
-        };
-        plan.has_unknown_options = is_first_import
+        // Stdin adopts no record, and would always ask about the rows of `lumen put` on the only computer.
+        let dataset = self.settings.dataset.as_ref();
+        let may_ask = dataset.is_some() || is_author_key_imported(&self.datasets.data_directory)?;
+        let is_first_import = self.settings.get_stored_dataset().is_none();
+        let has_unknown_original = has_unlogged_original
+            || self.datasets.iter_datasets().any(|original| {
+                let mut groups = plan.copied_groups.iter();
+                original.has_unknown_options && groups.any(|group| group.0 == original.tag)
+            });
+        plan.has_unknown_options = dataset.is_some_and(|dataset| {
+            dataset.has_unknown_options || is_first_import && has_unknown_original
+        }) || may_ask
             && !plan.unlogged_rows.is_empty()
             && self.find_earlier_version(&plan)?.is_none();
+        if plan.has_unknown_options {
+            plan.unseen_indexes = self.list_unseen_rows(&published, &plan);
+        }
         plan.review = self.review_withheld_rows(&public_ids, &published.withdrawn_ids, &plan);
+        plan.needs_all_records |= plan.review.has_short_key_match;
         Ok(plan)
+    }
+
+    /// See [`ImportPlan::unseen_indexes`].
+    fn list_unseen_rows(&self, published: &PublishedRows, plan: &ImportPlan) -> Vec<usize> {
+        let successors =
+            foldhash::HashSet::from_iter(plan.withdrawals.iter().filter_map(|it| it.1));
+        let mut copy_counts = published.copied_records.iter().counts_by(|it| it.1.digest);
+        let mut indexes = plan.new_indexes.clone();
+        indexes.retain(|index| {
+            let digest = RowHashes::from_identity(&self.identities[*index]).digest;
+            let copy_count = copy_counts.get_mut(&digest).filter(|count| **count > 0);
+            !successors.contains(index) && copy_count.map(|count| *count -= 1).is_none()
+        });
+        indexes
     }
 
     /// The records with the dataset's columns that the record log lacks, if the author has published
@@ -218,6 +265,7 @@ impl Comparison<'_> {
         {
             ids.clear();
         }
+        plan.has_unsigned_records = sum != 0;
         plan.unlogged_sum = ids.is_empty().then_some(sum);
         Ok(ids)
     }
@@ -225,12 +273,9 @@ impl Comparison<'_> {
     /// Whether `row` is the record of a dropped row, whichever file it came from. A serial number may be a
     /// Unix time, so it proves that only if the other cells are equal too.
     fn is_dropped_row_record(&self, row: &PublishedRow) -> bool {
-        row.dropped_index.is_some_and(|index| {
-            let dropped_identity = &self.file.details.dropped_rows[index as usize].identity;
-            self.has_global_key(&row.identity)
-                || row.identity.key_kind.min(self.max_key_kind) > KeyKind::Short
-                    && dropped_identity.digest == RowHashes::from_identity(&row.identity).digest
-        })
+        let has_long_key = row.identity.key_kind.min(self.max_key_kind) > KeyKind::Short;
+        row.dropped_index.is_some()
+            && (self.has_global_key(&row.identity) || has_long_key && row.has_dropped_cells)
     }
 
     /// Selects those of `rows`, which are no members and equal no row, that may be versions of the file's rows.
@@ -255,11 +300,8 @@ impl Comparison<'_> {
         }
         // A new file of private rows has no public one that could show what it is.
         let is_unidentified = self.identities.is_empty() && self.member_ids.is_empty();
-        let has_dropped_rows = !self.file.details.dropped_rows.is_empty();
-        plan.needs_all_records = (is_unidentified || !related_owners.is_empty())
-            && (!self.keys.is_empty() || has_dropped_rows)
-            || has_dropped_rows
-                && (self.max_key_kind >= KeyKind::SerialNumber || !plan.copied_groups.is_empty());
+        plan.needs_all_records =
+            (is_unidentified || !related_owners.is_empty()) && !self.keys.is_empty();
         let get_indexes = |row: &PublishedRow| (row.key_index, row.dropped_index);
         let member_indexes = foldhash::HashSet::from_iter(unequal_members.iter().map(get_indexes));
         for row in rows {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::corrections::hash_cells;
 use super::foreign_records::NarrowRecords;
-use super::{Comparison, RowIdentity};
+use super::{Comparison, KeyKind, RowIdentity};
 use crate::MIN_ROWS_PER_JOB;
 use crate::datasets::{IdSet, NetworkRecords, RowHashes};
 
@@ -27,6 +27,8 @@ pub struct PublishedRow {
     pub key_index: Option<u32>,
     /// The index of the dropped private row that it equals apart from the mark, or whose key it has.
     pub dropped_index: Option<u32>,
+    /// Whether it equals a dropped private row apart from the mark and the source.
+    pub has_dropped_cells: bool,
     pub is_member: bool,
     pub is_unproven: bool,
 }
@@ -42,12 +44,14 @@ pub struct PublishedRows {
     pub rows: Vec<PublishedRow>,
     /// The members with another source.
     pub other_source_ids: Vec<IdPrefix>,
-    /// The records that equal a row apart from their source, each with that source.
-    pub copied_records: Vec<(IdPrefix, u64)>,
-    /// The same for the dropped private rows, each with its index.
-    pub copied_private_records: Vec<((IdPrefix, u64), u32)>,
+    /// The records that equal a row apart from their source, each with its hashes.
+    pub copied_records: Vec<(IdPrefix, RowHashes)>,
+    /// The records of any file and source that may be those of dropped private rows, each with the row's index.
+    pub private_row_records: Vec<(RecordId, u32)>,
+    /// The records outside the dataset that have the key of a row, also of a dropped one.
+    pub equal_key_ids: Vec<IdPrefix>,
     pub narrow_records: NarrowRecords,
-    /// Has a value if the network is searched.
+    /// Has a value if the author may have records from another computer.
     pub network_records: Option<NetworkRecords>,
     /// The targets, the timestamps and the successors of the author's retractions.
     pub withdrawn_ids: IdSet,
@@ -84,14 +88,22 @@ impl PublishedRows {
             // Each source can number its rows from 1.
             let is_key_comparable = comparison.has_global_key(&identity)
                 || comparison.sources.contains(&identity.source);
-            let dropped_index = key.filter(|_| is_key_comparable);
-            let dropped_index = dropped_index.and_then(|key| comparison.dropped_keys.get(&key));
+            let dropped_key_index = key.and_then(|key| comparison.dropped_keys.get(&key));
+            let dropped_cells_index = dropped_indexes.next();
+            let has_long_key = identity.key_kind > KeyKind::Short
+                && comparison.max_key_kind >= KeyKind::SerialNumber;
+            let private_index = dropped_key_index
+                .filter(|_| has_long_key)
+                .or(dropped_cells_index);
             let row = PublishedRow {
                 record_id: record.id(),
                 identity,
                 timestamp: record.timestamp(),
                 key_index: key.and_then(|key| Some(*comparison.keys.get(&key)? as u32)),
-                dropped_index: dropped_index.or_else(|| dropped_indexes.next()).copied(),
+                dropped_index: (dropped_key_index.filter(|_| is_key_comparable))
+                    .or(dropped_cells_index)
+                    .copied(),
+                has_dropped_cells: dropped_cells_index.is_some(),
                 is_member: comparison.member_ids.contains(&id),
                 is_unproven: comparison.unproven_ids.contains(&id),
             };
@@ -106,6 +118,7 @@ impl PublishedRows {
                 cells,
                 comparison.find_absent_columns(&members),
                 is_compatible,
+                private_index.copied(),
             ))
         };
         let parallel_records = records.par_iter().with_min_len(MIN_ROWS_PER_JOB);
@@ -116,7 +129,7 @@ impl PublishedRows {
                 (self.successor_ids).extend(retraction.successor.map(|id| id.prefix()));
                 self.withdrawn_times.insert(record.timestamp());
             }
-            let Some((row, mut cells, absent_columns, is_compatible)) = row else {
+            let Some((row, mut cells, absent_columns, is_compatible, private_index)) = row else {
                 continue;
             };
             let (id, payload, digest) = (row.get_id(), record.payload(), row.identity.digest);
@@ -127,18 +140,19 @@ impl PublishedRows {
                 records.all_ids.insert(id);
                 records.compatible_ids.extend(is_compatible.then_some(id));
             }
+            (self.private_row_records).extend(private_index.map(|index| (row.record_id, index)));
+            let has_dropped_key = |key| comparison.dropped_keys.contains_key(&key);
+            if row.key_index.is_some() || row.identity.key.is_some_and(has_dropped_key) {
+                self.equal_key_ids.extend((!row.is_member).then_some(id));
+            }
             let has_source = comparison.sources.contains(&row.identity.source);
             if !has_source {
-                let digest = RowHashes::from_identity(&row.identity).digest;
-                if comparison.sourceless_digests.contains(&digest)
-                    || comparison.digests.contains_key(&digest)
+                let hashes = RowHashes::from_identity(&row.identity);
+                if comparison.sourceless_digests.contains(&hashes.digest)
+                    || comparison.digests.contains_key(&hashes.digest)
                 {
-                    self.copied_records.push((id, row.identity.source));
+                    self.copied_records.push((id, hashes));
                 }
-                let private_record = row
-                    .dropped_index
-                    .map(|index| ((id, row.identity.source), index));
-                self.copied_private_records.extend(private_record);
                 self.other_source_ids.extend(row.is_member.then_some(id));
                 // Without `--source`, the hint about a copy and the count cover every source.
                 if comparison.settings.options.source.is_some() {

@@ -9,7 +9,7 @@ use lumen_query::Members;
 use super::copy_hint::SimilarDataset;
 use super::history::EarlierVersion;
 use super::published_rows::{MAX_EXAMPLE_COUNT, format_values};
-use super::{Comparison, ImportPlan};
+use super::{Comparison, FAILED_SEARCH_NOTE, ImportPlan};
 use crate::{ChoiceAction, ImportFormat, Question, QuestionKind, SOURCE_COLUMN, format_count};
 use lumen_query::dates::is_date;
 
@@ -36,12 +36,13 @@ impl Comparison<'_> {
             .or(self.ask_about_reused_omissions(plan))
             .or(self.ask_about_other_tables(plan))
             .or(self.ask_about_published_rows(plan))
-            .or(self.ask_about_unlocated_rows(plan));
+            .or(self.ask_about_unlocated_rows(plan))
+            .or(self.ask_about_unseen_rows(plan));
         let Some(mut question) = question else {
             return Ok(());
         };
         question.message.insert_str(0, "nothing was published: ");
-        if let Some(note) = self.describe_exposed_rows(plan) {
+        for note in self.describe_exposed_rows(plan) {
             question.message += &format!("\n{note}");
         }
         bail!(question)
@@ -49,14 +50,17 @@ impl Comparison<'_> {
 
     /// Adds what the comparison has found to the `notes` of the file.
     pub fn update_notes(&self, plan: &ImportPlan, notes: &mut Vec<String>) {
-        if let Some(note) = self.describe_exposed_rows(plan) {
+        let exposure_notes = self.describe_exposed_rows(plan);
+        if !exposure_notes.is_empty() {
             let format_note = |count| format!("Dropped: {}.", format_count(count, "private row"));
             let dropped_count = self.file.details.dropped_rows.len();
-            let withheld_count = dropped_count - plan.exposed_indexes.len();
+            let withheld_count =
+                dropped_count - plan.exposed_indexes.len() - plan.possibly_exposed_rows.len();
             notes.retain(|note| *note != format_note(dropped_count));
             notes.extend((withheld_count > 0).then(|| format_note(withheld_count)));
-            notes.push(format!("{note}."));
+            notes.extend(exposure_notes.iter().map(|note| format!("{note}.")));
         }
+        notes.extend(plan.has_failed_search.then(|| FAILED_SEARCH_NOTE.into()));
         if !plan.changed_indexes.is_empty() {
             let rows = self.describe_rows(&plan.changed_indexes);
             notes.push(format!("Changed, but not published again, because the key is published with other values: {rows}."));
@@ -115,20 +119,31 @@ impl Comparison<'_> {
         Ok([notes, self.datasets.describe_shared_records(ids, tag)?].concat())
     }
 
-    fn describe_exposed_rows(&self, plan: &ImportPlan) -> Option<String> {
+    fn describe_exposed_rows(&self, plan: &ImportPlan) -> Vec<String> {
         let rows = self.describe_dropped_rows(&plan.exposed_indexes);
         let is_foreign = plan
             .foreign_rows
             .iter()
             .any(|it| it.0.dropped_index.is_some());
-        let command = if is_foreign || plan.is_exposed_by_other_source {
+        let command = if is_foreign {
             "`lumen withdraw`"
         } else {
             "--replace"
         };
-        (!plan.exposed_indexes.is_empty()).then(|| {
+        let mut notes = Vec::from_iter((!plan.exposed_indexes.is_empty()).then(|| {
             format!("Marked private, but already public until {command} withdraws them: {rows}")
-        })
+        }));
+        let examples = plan.possibly_exposed_rows.iter().map(|(index, id)| {
+            format!(
+                "{} as {id}",
+                self.file.details.dropped_rows[*index].location
+            )
+        });
+        let rows = format_examples(examples.len(), examples);
+        notes.extend((!plan.possibly_exposed_rows.is_empty()).then(|| format!(
+            "Marked private and omitted, but another file or source has published their key or their values. If those are the same observations, they are public until `lumen withdraw` withdraws them: {rows}"
+        )));
+        notes
     }
 
     pub(super) fn describe_dropped_rows(&self, indexes: &[usize]) -> String {

@@ -19,10 +19,7 @@ impl Comparison<'_> {
         let is_open =
             |indexes: &[usize], name| !indexes.is_empty() && !self.settings.is_forgotten(name);
         let (message, name, indexes) = if is_open(withheld_indexes, WITHHELD_ROWS) {
-            let rows = self.describe_rows(withheld_indexes);
-            let message = format!(
-                "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
-            );
+            let message = self.describe_withheld_rows(cause, withheld_indexes);
             (message, WITHHELD_ROWS, withheld_indexes)
         } else if is_open(withdrawn_indexes, WITHDRAWN_ROWS) {
             let rows = self.describe_rows(withdrawn_indexes);
@@ -32,6 +29,34 @@ impl Comparison<'_> {
             return None;
         };
         Some(self.create_withheld_question(message, indexes, "Publish them", name))
+    }
+
+    /// Asks about the first new rows of a dataset that has so far only adopted or copied the records of an import
+    /// with unknown options. Ask it last, because the answer to another question can show them to be corrections.
+    pub(super) fn ask_about_unseen_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let indexes = self.select_unseen_rows(plan);
+        // Otherwise `find_passed_rows` has judged them.
+        let is_open = plan.unlogged_rows.is_empty() && !self.settings.is_forgotten(WITHHELD_ROWS);
+        (is_open && !indexes.is_empty()).then(|| {
+            let message = self.describe_withheld_rows("may have withheld", indexes);
+            self.create_withheld_question(message, indexes, "Publish them", WITHHELD_ROWS)
+        })
+    }
+
+    /// Nothing tells an appended row from one that another computer has withheld at the end of the file.
+    /// The question about unknown withdrawals covers all new rows too, and names that cause.
+    fn select_unseen_rows<'a>(&self, plan: &'a ImportPlan) -> &'a [usize] {
+        match self.has_unanswered_withdrawals(plan) {
+            true => &[],
+            false => &plan.unseen_indexes,
+        }
+    }
+
+    fn describe_withheld_rows(&self, cause: &str, indexes: &[usize]) -> String {
+        let rows = self.describe_rows(indexes);
+        format!(
+            "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
+        )
     }
 
     /// Asks if there are new rows while a withheld or withdrawn one is not located.
@@ -44,15 +69,10 @@ impl Comparison<'_> {
                 "the file no longer has {missing_rows} that {cause}. After an edit or a change of the columns, such a row may be among the new ones: {rows}"
             )
         };
-        // Different files pass through stdin, so an answer does not cover one with another peer's rows.
-        let is_answered = self.datasets.get_answered_sum(settings.get_dataset_tag())
-            == review.unknown_sum
-            && (settings.dataset.is_some() || plan.unlogged_rows.is_empty());
         let [withheld_count, withdrawn_count] = review.missing_counts;
         let (message, name) = if plan.new_indexes.is_empty() {
             return None;
-        } else if review.unknown_count > 0 && !is_answered && !settings.is_forgotten(WITHDRAWN_ROWS)
-        {
+        } else if self.has_unanswered_withdrawals(plan) && !settings.is_forgotten(WITHDRAWN_ROWS) {
             let records = format_count(review.unknown_count, "record");
             let mut message = format!(
                 "your key has withdrawn {records} that this peer does not remember, so this import may publish such a row again among {rows}"
@@ -76,6 +96,16 @@ impl Comparison<'_> {
         };
         let label = "Publish the new rows, once each such row is omitted or deleted";
         Some(self.create_withheld_question(message, &[], label, name))
+    }
+
+    /// Whether the key has withdrawn unknown rows that no earlier import of the dataset has asked about.
+    fn has_unanswered_withdrawals(&self, plan: &ImportPlan) -> bool {
+        let (review, settings) = (&plan.review, self.settings);
+        // Different files pass through stdin, so an answer does not cover one with another peer's rows.
+        let is_answered = self.datasets.get_answered_sum(settings.get_dataset_tag())
+            == review.unknown_sum
+            && (settings.dataset.is_some() || plan.unlogged_rows.is_empty());
+        review.unknown_count > 0 && !is_answered
     }
 
     /// `indexes` are those of the rows, if they are known. `name` is the value of `--forget` that publishes them.
@@ -111,6 +141,7 @@ impl Comparison<'_> {
         let Some(&(last_index, _)) = plan.unlogged_rows.iter().max() else {
             return Vec::new();
         };
+        let unseen_indexes = self.select_unseen_rows(plan);
         // A total or an invalid row must be omitted anyway, so that does not repeat the earlier options.
         let omits_lines = (file.details.omitted_rows.iter())
             .any(|row| matches!(row.reason, Skipped | PastLastLine) && row.hashes.digest != 0);
@@ -120,11 +151,9 @@ impl Comparison<'_> {
         // Another file can have a few equal rows.
         let is_version =
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
-        // Nothing tells an appended row from one that another computer has withheld at the end of the file.
-        // The question about unknown withdrawals covers all new rows too, and names that cause.
-        let may_have_all_rows =
-            is_unchanged || plan.has_unknown_options && plan.review.unknown_count == 0;
-        let is_passed = |index| is_version && (may_have_all_rows || index < last_index);
+        let is_unseen = |index| unseen_indexes.binary_search(&index).is_ok();
+        let is_passed =
+            |index| is_version && (is_unchanged || is_unseen(index) || index < last_index);
         indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
         indexes
     }

@@ -13,7 +13,7 @@ use crate::datasets::WithholdingReason::{
 };
 use crate::datasets::{
     ANY_SOURCE, IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WithheldRow,
-    add_withdrawn_rows, hash_record_id, sum_record_hashes,
+    add_withdrawn_rows, get_owner_list_tag, hash_record_id, sum_record_hashes,
 };
 use crate::stable_hash::{hash_sequence, hash_value};
 
@@ -51,6 +51,8 @@ pub struct WithheldReview {
     /// The number of the withdrawn records that the list lacks, and the sum of their hashes.
     pub unknown_count: usize,
     pub unknown_sum: u64,
+    /// Whether a new row is in the list only by a key that other records can show to recur in unrelated files.
+    pub has_short_key_match: bool,
     /// The list after the import.
     pub rows: Vec<WithheldRow>,
 }
@@ -118,12 +120,12 @@ impl Comparison<'_> {
         row.dataset_tag == self.get_list_tag() && self.has_source(row)
     }
 
-    /// Each entry that can concern the file, with its index in the list.
+    /// Each entry that can concern the file, with its index in the list, and [`WithheldReview::has_short_key_match`].
     fn select_entries(
         &self,
         public_ids: &[IdPrefix],
         plan: &ImportPlan,
-    ) -> Vec<(usize, WithheldRow, Relevance)> {
+    ) -> (Vec<(usize, WithheldRow, Relevance)>, bool) {
         let (list, tag) = (&self.settings.withheld_list.rows, self.get_list_tag());
         let hash_ids = |is_needed: bool, ids: &mut dyn Iterator<Item = _>| {
             HashSet::from_iter(ids.take_while(|_| is_needed).map(hash_record_id))
@@ -145,6 +147,20 @@ impl Comparison<'_> {
         let own_rows = list.iter().filter(|row| row.dataset_tag == tag);
         let own_rows = own_rows.filter(|row| self.has_source(row) || !row.is_expected);
         let own_identities = HashSet::from_iter(own_rows.map(get_identity));
+        // Two files number their rows separately if a key of one is public with another row of the other.
+        let is_published = |index: usize| !plan.is_new(index);
+        let published_entries = list.iter().filter(|row| {
+            row.dataset_tag != tag && self.find_key_index(row).is_some_and(is_published)
+        });
+        let mut separate_tags = HashSet::from_iter(published_entries.map(|row| row.dataset_tag));
+        separate_tags.extend(
+            plan.equal_key_tags
+                .iter()
+                .flat_map(|&tag| [tag, get_owner_list_tag(tag)]),
+        );
+        // Its sources, or the files without a dataset, are separate too.
+        separate_tags.insert(tag);
+        let mut has_short_key_match = false;
         let select_entry = |(index, mut row): (usize, WithheldRow)| {
             let (has_tag, has_source) = (row.dataset_tag == tag, self.has_source(&row));
             let is_shared = !has_tag && member_hashes.contains(&row.record_hash);
@@ -165,7 +181,12 @@ impl Comparison<'_> {
             let is_stream_row = tag == STREAMS_TAG && group.0 == NO_TAG && row.reason == Withdrawn;
             let has_answer =
                 !self.is_own_entry(&row) && own_identities.contains(&get_identity(&row));
-            let has_unique_key = self.may_identify_row(row.hashes.key);
+            let has_long_key = self.may_identify_row(row.hashes.key);
+            let has_unique_key = has_long_key
+                || self.names_observation
+                    && self.find_key_index(&row).is_some()
+                    && !separate_tags.contains(&row.dataset_tag);
+            has_short_key_match |= has_unique_key && !has_long_key && !has_answer && !is_in_file;
             if has_answer || !is_in_file && !is_stream_row && !has_unique_key {
                 row.hashes.key = 0;
             }
@@ -183,11 +204,13 @@ impl Comparison<'_> {
             };
             (relevance != Relevance::None).then_some((index, row, relevance))
         };
-        list.iter()
-            .copied()
-            .enumerate()
-            .filter_map(select_entry)
-            .collect()
+        let entries = Vec::from_iter(list.iter().copied().enumerate().filter_map(select_entry));
+        (entries, has_short_key_match)
+    }
+
+    /// The index of the file's row with the key of the entry `row`.
+    fn find_key_index(&self, row: &WithheldRow) -> Option<usize> {
+        self.keys.get(&row.hashes.key).copied()
     }
 
     /// Indexes the rows of the file that are not omitted, by those of their hashes that are in `searched_hashes`.
@@ -227,7 +250,7 @@ impl Comparison<'_> {
         plan: &ImportPlan,
     ) -> WithheldReview {
         let (settings, details, tag) = (self.settings, &self.file.details, self.get_list_tag());
-        let entries = self.select_entries(public_ids, plan);
+        let (entries, has_short_key_match) = self.select_entries(public_ids, plan);
         let mut omitted_rows = RowIndex::default();
         let mut searched_hashes = HashSet::default();
         for (index, row) in details.omitted_rows.iter().enumerate() {
@@ -256,7 +279,10 @@ impl Comparison<'_> {
         let has_new_layout = self.has_new_layout(plan);
         let is_tail_named = settings.overrides_last_line()
             || self.is_tail_unmoved(entries.iter().map(|it| &it.1), &rows);
-        let mut review = WithheldReview::default();
+        let mut review = WithheldReview {
+            has_short_key_match,
+            ..WithheldReview::default()
+        };
         let mut locators = HashMap::<_, Locator>::default();
         let mut visited_hashes = HashMap::default();
         let mut states = Vec::new();

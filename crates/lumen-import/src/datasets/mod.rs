@@ -24,7 +24,9 @@ pub use settings::{
     FOREIGN_RECORDS, MISSING_ROWS, OTHER_TABLES, PUBLISHED_COLUMNS, PUBLISHED_ROWS, Settings,
     WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns,
 };
-pub use unlogged_records::{ColumnSet, NetworkRecords, sum_record_hashes};
+pub use unlogged_records::{
+    ColumnSet, NetworkRecords, mark_unlogged_records, may_have_unlogged_records, sum_record_hashes,
+};
 pub use withheld_list::{
     ANY_SOURCE, RowHashes, STREAMS_TAG, WithheldList, WithheldRow, WithholdingReason,
     add_withdrawn_rows, get_owner_list_tag, hash_record_id, record_withdrawal,
@@ -83,6 +85,9 @@ pub struct Dataset {
     pub answered_doubts: BTreeMap<u64, Vec<u64>>,
     /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.
     pub answered_withdrawal_sum: u64,
+    /// Whether an import with unknown options has published some of its rows, and it has not yet asked about
+    /// the rows that such an import may have withheld at the end of the file.
+    pub has_unknown_options: bool,
     /// The columns that are private as a whole, and that `--private-columns include` has published.
     pub included_columns: BTreeSet<String>,
     /// The hash of the file that `--last-line` applied to.
@@ -188,19 +193,20 @@ impl Datasets {
         Ok(&ids - member_ids)
     }
 
-    /// Counts the unproven records of `dataset` that have no other dataset, and that this peer has not withdrawn. Blocks.
+    /// Counts the unproven records of `dataset` that this peer has not withdrawn: those without a dataset, and
+    /// those of another one. Blocks.
     pub fn count_unproven_records(
         &self,
         dataset: &Dataset,
         member_ids: &IdSet,
-    ) -> anyhow::Result<usize> {
+    ) -> anyhow::Result<(usize, usize)> {
         let mut ids = self.list_unproven_ids(dataset, member_ids)?;
-        let owners = self.find_owners(&ids)?;
-        ids.retain(|id| owners.get(id).is_none_or(|&tag| tag == NO_TAG));
         let rows = WithheldList::load(self)?.rows;
         let withdrawn_hashes = foldhash::HashSet::from_iter(rows.iter().map(|row| row.record_hash));
         ids.retain(|id| !withdrawn_hashes.contains(&hash_record_id(*id)));
-        Ok(ids.len())
+        let tags = self.find_owners(&ids)?.into_values();
+        let owned_count = tags.filter(|&tag| tag != NO_TAG).count();
+        Ok((ids.len() - owned_count, owned_count))
     }
 
     /// Durably stores an import of `dataset`, before its first record is signed. Store the [`WithheldList`]

@@ -11,7 +11,7 @@ use fs_err::File;
 use lumen_core::IdPrefix;
 use lumen_store::platform;
 
-use super::IdSet;
+use super::{IdSet, mark_unlogged_records};
 use crate::files::{
     ID_ENTRY_BYTES, decode_id_entry, encode_id_entries, read_optional_file, replace_file,
 };
@@ -80,14 +80,20 @@ impl RecordLog {
         file.sync_data()
     }
 
+    /// That follows a crash in the conversion, or a rollback during which an earlier release may have imported rows.
+    pub fn has_both_versions(&self) -> io::Result<bool> {
+        Ok(fs_err::exists(self.0.with_file_name(VERSION_1_LOG_FILE))? && fs_err::exists(&self.0)?)
+    }
+
     /// A crash leaves either file whole, and the newer one counts.
     fn migrate_file(&self) -> io::Result<()> {
         let old_path = self.0.with_file_name(VERSION_1_LOG_FILE);
         let Some(content) = read_optional_file(&old_path)? else {
             return Ok(());
         };
-        if !fs_err::exists(&self.0)? {
-            replace_file(&self.0, &add_checksums(&content))?;
+        match fs_err::exists(&self.0)? {
+            true => mark_unlogged_records(&self.0.with_file_name(""))?,
+            false => replace_file(&self.0, &add_checksums(&content))?,
         }
         fs_err::remove_file(old_path)
     }
@@ -209,6 +215,10 @@ mod tests {
             expected.push((byte, 7, 9));
             assert_eq!(read_log(&log)?, (expected.clone(), 0));
             assert!(!old_path.exists());
+            assert_eq!(
+                crate::datasets::may_have_unlogged_records(directory.path())?,
+                byte == 3
+            );
         }
         Ok(())
     }

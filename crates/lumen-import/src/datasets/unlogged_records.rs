@@ -2,13 +2,30 @@
 //! the data directory was restored from, or on another computer.
 
 use std::io;
+use std::path::Path;
 
 use lumen_core::IdPrefix;
 use lumen_query::Members;
 
-use super::{Datasets, IdSet, hash_record_id};
+use super::{Datasets, IdSet, RecordLog, hash_record_id};
 use crate::SOURCE_COLUMN;
 use crate::columns::hash_column_name;
+use crate::files::replace_file;
+
+/// An empty file, which exists once own records of the peer may be rows that its imports have not signed.
+const MARKER_FILE: &str = "unlogged-records-v1";
+
+/// Durably makes [`may_have_unlogged_records`] true. Call it before the other evidence of such records is gone.
+pub fn mark_unlogged_records(data_directory: &Path) -> io::Result<()> {
+    replace_file(&data_directory.join(MARKER_FILE), &[])
+}
+
+/// Whether own records may belong to a dataset although the record log lacks them. A valid import stamp only says
+/// that the peer has all records of its author, which a backup or a refetch can have brought.
+pub fn may_have_unlogged_records(data_directory: &Path) -> io::Result<bool> {
+    Ok(fs_err::exists(data_directory.join(MARKER_FILE))?
+        || RecordLog::new(data_directory).has_both_versions()?)
+}
 
 /// The columns that the rows of a dataset can have.
 pub struct ColumnSet(foldhash::HashSet<u64>);
@@ -24,7 +41,7 @@ impl ColumnSet {
     }
 }
 
-/// What a search of the network has found.
+/// What a listing of all records of the author has found.
 #[derive(Default)]
 pub struct NetworkRecords {
     /// The author's rows, and the targets of its retractions.

@@ -17,12 +17,13 @@ use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
 use super::table_file::TableFile;
-use super::zip_content::{get_file_name, list_entries, resolve_path};
+use super::zip_content::{get_file_name, hash_entry, list_entries, resolve_path};
 use super::{InputFile, check_file_size, read_prefix};
 use crate::columns::get_column_role;
 use crate::privacy::{RowMark, find_row_mark};
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
+use crate::stable_hash::hash_sequence;
 use crate::{CORE_ID_COLUMN, Inclusion, QuestionKind, Quotes};
 
 struct ZipReader<'a> {
@@ -176,6 +177,14 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
             is_repeat.then_some("it repeats the rows of another table. --table can select it")
         };
         omission_causes.push(cause);
+        // Without `--table`, an omitted table only repeats or describes the rows that are read.
+        let locations = table
+            .locations
+            .iter()
+            .filter(|_| !selected_names.is_empty());
+        let paths = Vec::from_iter(locations.flat_map(|it| archive.resolve_location(it)));
+        let hash = hash_sequence(paths.iter().map(|path| hash_entry(&mut archive.zip, path)));
+        collector.selection.unread_tables.insert(name.clone(), hash);
         file_count += cause.map_or(table.locations.len(), |_| 0);
         for location in &table.locations {
             if let Ok(path) = archive.resolve_location(location)

@@ -25,12 +25,12 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
     if paths.is_empty() {
         check_for_wrapper(&outline, is_line_based, collector)?;
         // The object is a row, so its arrays are read with it.
-        (collector.selection.unread_tables).retain(|name| !outline.array_paths.contains(name));
+        (collector.selection.unread_tables).retain(|name, _| !outline.array_paths.contains(name));
         if is_line_based {
             return read_json_lines(input, collector);
         }
     } else {
-        (collector.selection.unread_tables).extend(outline.collection_paths.iter().cloned());
+        (collector.selection.unread_tables).extend(outline.collection_hashes.clone());
         let names = format_names(&paths);
         let note =
             format!("Only the items of {names} are published, without the members around them.");

@@ -1,7 +1,7 @@
 //! Streams the items of the arrays in a JSON document, with memory for one item.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, BufReader, Read};
 
@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 use super::lines::MAX_ROW_BYTES;
 use crate::columns::{MAX_COLUMN_COUNT, get_column_role};
 use crate::privacy::has_private_mark;
+use crate::stable_hash::hash_value;
 use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, is_observation_column};
 
 const BUFFER_BYTES: usize = 16 << 10;
@@ -52,8 +53,9 @@ type EventHandler<'a> = dyn FnMut(WalkerEvent) -> anyhow::Result<()> + 'a;
 pub struct DocumentOutline {
     /// The members that are arrays of objects.
     pub array_paths: Vec<String>,
-    /// The members that may have rows which `--table` cannot select: nested arrays of objects, and objects of objects.
-    pub collection_paths: BTreeSet<String>,
+    /// By path, the hash of the content of each member that may have rows: an array of objects, also a nested
+    /// one, or an object of objects.
+    pub collection_hashes: BTreeMap<String, u64>,
     /// Whether the file is one object and nothing else.
     pub is_single_object: bool,
     /// Whether the outer object has a member that is no object or array.
@@ -90,15 +92,19 @@ impl DocumentOutline {
         let (WalkerEvent::Item(path, _) | WalkerEvent::Scalar(path, ..)) = event;
         let outer_name = path.split('.').next().unwrap_or(path);
         self.has_document_member |= is_listed(DOCUMENT_NAMES, &outer_name.to_lowercase());
-        let collection_path = match event {
+        let (collection_path, text) = match event {
             WalkerEvent::Item(_, json) => {
-                (json.starts_with('[') && json.contains('{')).then_some(path)
+                let has_object = json.starts_with(['[', '{']) && json.contains('{');
+                (has_object.then_some(path), json)
             }
-            WalkerEvent::Scalar(..) => path.rsplitn(3, '.').nth(2),
+            WalkerEvent::Scalar(.., text) => (path.rsplitn(3, '.').nth(2), text),
         };
-        if self.collection_paths.len() < MAX_COLUMN_COUNT {
-            self.collection_paths
-                .extend(collection_path.map(String::from));
+        let hashes = &mut self.collection_hashes;
+        if let Some(name) = collection_path
+            && (hashes.len() < MAX_COLUMN_COUNT || hashes.contains_key(name))
+        {
+            let hash = hashes.entry(name.into()).or_default();
+            *hash = hash.wrapping_add(hash_value((path, text)));
         }
         let is_taxon = |name: &str| has_listed_word(TAXON_WORDS, name);
         match event {

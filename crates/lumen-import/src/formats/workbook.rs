@@ -10,6 +10,7 @@ use calamine::{Reader, SheetType, SheetVisible, Xlsx};
 use zip::{ZipArchive, ZipWriter};
 
 use super::annotations::TitleScanner;
+use super::cell_text::format_stored_value;
 use super::colors::ColorScanner;
 use super::comments::find_sheet_annotations;
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
@@ -23,6 +24,7 @@ use super::{InputFile, check_file_size};
 use crate::columns::get_column_role;
 use crate::privacy::{ColumnRole, DropList, RowMark, has_explicit_mark};
 use crate::rows::RowCollector;
+use crate::stable_hash::hash_value;
 use crate::vocabulary::is_listed;
 use crate::{Inclusion, QuestionKind, format_excerpt, format_names};
 
@@ -123,6 +125,10 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
                 (true, true) => "--table does not name it",
             };
             collector.omit_table(name, None, cause);
+            // The error of a sheet that is not imported must not stop the import.
+            if let Ok(hash) = hash_entered_values(&mut workbook, name) {
+                collector.selection.unread_tables.insert(name.clone(), hash);
+            }
             continue;
         }
         let describe_sheet = || format!("sheet {name:?}");
@@ -191,6 +197,21 @@ fn select_sheets(
         question = question.with_choice("Import all visible tables", "table", names);
     }
     bail!(question)
+}
+
+/// Ignores the results of formulas, which change in a summary with each correction of another sheet.
+fn hash_entered_values(
+    workbook: &mut Xlsx<BufReader<&File>>,
+    sheet_name: &str,
+) -> anyhow::Result<u64> {
+    let (mut cells, mut hash) = (workbook.worksheet_cells_reader(sheet_name)?, 0_u64);
+    while let Some(cell) = cells.next_cell_with_formula_metadata()? {
+        let text = format_stored_value(&cell.value);
+        if cell.formula.is_none() && !text.is_empty() {
+            hash = hash_value((hash, text.as_str()));
+        }
+    }
+    Ok(hash)
 }
 
 fn find_marked_note(mut reader: SheetReader) -> anyhow::Result<Option<String>> {

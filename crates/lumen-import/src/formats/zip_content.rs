@@ -9,6 +9,7 @@ use super::descriptor::DESCRIPTOR_NAME;
 use super::workbook::WORKBOOK_PATH;
 use super::{check_file_size, copy_to_temporary_file, refuse_content};
 use crate::rows::RowCollector;
+use crate::stable_hash::hash_value;
 use crate::vocabulary::is_listed;
 use crate::{ImportFormat, format_names};
 
@@ -75,6 +76,15 @@ pub fn find_entry(archive: &ZipArchive<&File>, path: &str) -> Option<usize> {
     archive.index_for_name(path).or_else(search_names)
 }
 
+/// Hashes the size and the CRC-32 of the entry at `path`. The result is random if it cannot be opened.
+pub fn hash_entry(archive: &mut ZipArchive<&File>, path: &str) -> u64 {
+    let index = archive.index_for_name(path);
+    let entry = index.and_then(|index| archive.by_index_raw(index).ok());
+    entry.map_or_else(rand::random, |entry| {
+        hash_value((entry.size(), entry.crc32()))
+    })
+}
+
 fn is_table_path(path: &str) -> bool {
     let name = get_file_name(path);
     is_listed(TABLE_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
@@ -102,10 +112,13 @@ pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Opti
         bail!(refuse_content(kind));
     }
     let has_descriptor = has_entry(DESCRIPTOR_NAME);
-    let table_paths = paths
+    for path in paths
         .iter()
-        .filter(|path| may_have_rows(path, has_descriptor));
-    (collector.selection.unread_tables).extend(table_paths.cloned());
+        .filter(|path| may_have_rows(path, has_descriptor))
+    {
+        let hash = hash_entry(&mut archive, path);
+        collector.selection.unread_tables.insert(path.clone(), hash);
+    }
     if has_descriptor {
         return Ok(Some(ImportFormat::Dwca));
     }
@@ -127,7 +140,7 @@ pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Opti
     };
     // An empty entry is no table, so it is a new one once it has content.
     let mut is_empty = |name: &str| archive.by_name(name).is_ok_and(|entry| entry.size() == 0);
-    (collector.selection.unread_tables).retain(|name| name != path && !is_empty(name));
+    (collector.selection.unread_tables).retain(|name, _| name != path && !is_empty(name));
     let entry = archive.by_name(path)?;
     check_file_size(entry.size())?;
     let note = format!("Only {path:?} of the ZIP archive is read.");

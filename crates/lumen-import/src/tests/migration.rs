@@ -229,7 +229,7 @@ fn adopted_record_is_withdrawn_only_after_it_has_equalled_a_row_again() -> Resul
         let dataset = datasets.find_dataset("birds").unwrap();
         datasets.count_unproven_records(dataset, &datasets.list_member_ids(dataset)?)
     };
-    assert_eq!(count_unproven_records(&peer)?, 6);
+    assert_eq!(count_unproven_records(&peer)?, (6, 0));
     assert!(peer.withdraw_dataset("birds")?.is_empty());
     let edited = BIRDS.replace("Stork,3", "Stork,4");
     peer.assert_question("birds.csv --replace", &edited, "has the key of line 3");
@@ -239,9 +239,28 @@ fn adopted_record_is_withdrawn_only_after_it_has_equalled_a_row_again() -> Resul
         "is not in the file",
     );
     peer.assert_counts("birds.csv", BIRDS, [0, 0]);
-    assert_eq!(count_unproven_records(&peer)?, 0);
+    assert_eq!(count_unproven_records(&peer)?, (0, 0));
     peer.assert_counts("birds.csv --replace", &edited, [1, 1]);
     assert_eq!(peer.withdraw_dataset("birds")?.len(), 3);
     assert_eq!(peer.iter_rows().count(), 4);
+    Ok(())
+}
+
+#[test]
+fn adopted_record_of_another_dataset_is_counted() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("birds.csv", BIRDS, [3, 0]);
+    let records = peer.records.clone();
+    write_old_dataset(
+        &mut peer,
+        json!({"name": "copy", "tag": 7}),
+        &records,
+        NO_TAG,
+    )?;
+    peer.assert_counts("birds.csv", BIRDS, [0, 0]);
+    let datasets = Datasets::load(peer.directory.path())?;
+    let dataset = datasets.find_dataset("copy").unwrap();
+    let counts = datasets.count_unproven_records(dataset, &datasets.list_member_ids(dataset)?)?;
+    assert_eq!(counts, (0, 3));
     Ok(())
 }

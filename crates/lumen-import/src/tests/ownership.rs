@@ -23,7 +23,12 @@ fn equal_key_gives_a_dataset_no_record_of_another_file() -> Result<()> {
     let mut peer = create_restored_peer()?;
     peer.assert_counts("birds.csv", BIRDS, [0, 0]);
     let edited = BIRDS.replace("Stork,3", "Stork,4") + "4,Swan,1,\n";
-    peer.assert_counts("birds.csv --replace", edited, [2, 1]);
+    peer.assert_question(
+        "birds.csv --replace",
+        &edited,
+        "may have withheld 1 row (line 5)",
+    );
+    peer.assert_counts("birds.csv --replace --forget withheld-rows", edited, [2, 1]);
     assert_eq!(peer.withdraw_dataset("birds")?.len(), 4);
     assert_eq!(peer.iter_rows().count(), 4);
     Ok(())
@@ -344,13 +349,76 @@ fn sheet_of_notes_that_becomes_a_table_is_a_new_doubt() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_row_that_moves_to_a_known_unread_table_is_withdrawn() {
-    let mut peer = MemoryPeer::new().unwrap();
-    let file = r#"{"may":[{"name":"Heron"},{"name":"Coot"}],"june":[{"name":"Owl"}]}"#;
-    peer.assert_counts("a.json --table may", file, [2, 0]);
-    let file = r#"{"may":[{"name":"Heron"}],"june":[{"name":"Owl"},{"name":"Coot"}]}"#;
-    peer.assert_question("a.json --table may --replace", file, "june");
+fn row_that_moves_to_a_known_unread_table_is_withdrawn_only_after_a_question() -> Result<()> {
+    let create_file = |format, may: &str, june: &str| {
+        let [may_table, june_table] = [may, june].map(|names| {
+            let rows = names.split(' ').map(|name| format!("{name},1\n"));
+            format!("name,n\n{}", String::from_iter(rows))
+        });
+        let [may_items, june_items] = [may, june].map(|names| {
+            Vec::from_iter(
+                names
+                    .split(' ')
+                    .map(|name| serde_json::json!({"name": name})),
+            )
+        });
+        match format {
+            "xlsx" => create_two_sheets(&create_sheet(&may_table), &june_table),
+            "zip" => create_archive(&[("May.csv", may_table), ("June.csv", june_table)]),
+            "json" => serde_json::json!({"May": may_items, "June": june_items})
+                .to_string()
+                .into(),
+            _ => {
+                let extensions = ["May.csv", "June.csv"]
+                    .map(|name| create_extension("Measurement", name, "type"));
+                let [may_rows, june_rows] = [may, june].map(|names| {
+                    String::from_iter(names.split(' ').map(|name| format!("a,{name}\n")))
+                });
+                let files = [
+                    ("May.csv", may_rows.as_bytes()),
+                    ("June.csv", june_rows.as_bytes()),
+                ];
+                create_extended_archive("", "a\tx\t2024\n", &extensions.concat(), &files)
+            }
+        }
+    };
+    for (format, table) in [
+        ("json", "May"),
+        ("xlsx", "May"),
+        ("zip", "May.csv"),
+        ("dwca", "May.csv"),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let command = format!("a.{format} --table {table} --replace");
+        peer.assert_counts(&command, create_file(format, "Heron Coot", "Owl"), [2, 0]);
+        peer.assert_counts(
+            &command,
+            create_file(format, "Heron Coot Teal", "Owl Tit"),
+            [1, 0],
+        );
+        peer.assert_counts(
+            &command,
+            create_file(format, "Heron Coot", "Owl Tit"),
+            [0, 1],
+        );
+        let file = create_file(format, "Heron", "Owl Coot");
+        peer.assert_counts(&format!("a.{format} --table {table}"), &file, [0, 0]);
+        peer.assert_question(&command, &file, "not read: \"June");
+        peer.assert_counts(&format!("{command} --forget other-tables"), file, [0, 1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn changed_result_of_a_formula_in_an_unread_sheet_causes_no_question() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    for count in [1, 2] {
+        let sheet = create_sheet(&format!("name,n\nHeron,{count}"));
+        let summary = format!("site,total\nPond,<c><f>May!B2</f><v>{count}</v></c>");
+        let file = create_two_sheets(&sheet, &summary);
+        peer.assert_counts("a.xlsx --table May --replace", file, [1, count - 1]);
+    }
+    Ok(())
 }
 
 #[test]
@@ -745,8 +813,7 @@ fn rows_in_a_nested_json_collection_are_withdrawn_only_after_a_question() -> Res
 }
 
 #[test]
-#[should_panic(expected = "not read")]
-fn known_issue_hiding_a_known_unread_sheet_causes_a_question() {
+fn hiding_a_known_unread_sheet_causes_no_question() {
     let mut peer = MemoryPeer::new().unwrap();
     let create_file = |table| create_two_sheets(&create_sheet(table), "code,name\nx,1\ny,2");
     peer.assert_counts("a.xlsx --table May", create_file("name,n\nHeron,1"), [1, 0]);

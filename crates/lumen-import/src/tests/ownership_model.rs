@@ -120,6 +120,7 @@ struct Model {
     withdrawn_secrets: BTreeSet<usize>,
     /// Those that the user has skipped while they were public.
     skipped_observations: BTreeSet<usize>,
+    is_key_restored: bool,
 }
 
 fn get_observation(record: &Record) -> usize {
@@ -257,6 +258,7 @@ impl Model {
             file.deleted_rows.clear();
             file.is_only_extended = false;
         }
+        self.is_key_restored = true;
         Ok(self.peer.restore_key()?)
     }
 
@@ -438,7 +440,10 @@ impl Model {
                         && !self.skipped_observations.contains(&row.observation)
                 })
         });
-        file.is_only_extended = is_equal && outcome.is_complete && outcome.new_count > 0;
+        // On a new computer, corrections do not answer the question about the rows at the end of the file.
+        let correction_count = usize::from(self.is_key_restored) * outcome.withdrawn_records.len();
+        file.is_only_extended =
+            is_equal && outcome.is_complete && outcome.new_count > correction_count;
     }
 }
 
@@ -452,6 +457,7 @@ fn run_sequence(seed: u64, coverage: &mut Coverage) -> anyhow::Result<()> {
         secrets: BTreeSet::new(),
         withdrawn_secrets: BTreeSet::new(),
         skipped_observations: BTreeSet::new(),
+        is_key_restored: false,
     };
     for file_index in 0..FILE_COUNT {
         model.files.push(ModelFile {

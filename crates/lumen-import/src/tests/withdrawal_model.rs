@@ -2,7 +2,7 @@
 //!
 //! The model knows which observation each row and record is, and whether its user has chosen to remove it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rand::prelude::*;
@@ -36,8 +36,8 @@ struct ModelRow {
     state: RowState,
 }
 
-/// What an import omits although the user has not clearly said so: rows, and the indexes of sheets.
-type Doubts = (BTreeSet<ModelRow>, BTreeSet<usize>);
+/// What an import omits although the user has not clearly said so: rows, and by index the rows of sheets.
+type Doubts = (BTreeSet<ModelRow>, BTreeMap<usize, Vec<ModelRow>>);
 
 #[derive(Default)]
 struct ModelWorkbook {
@@ -98,7 +98,11 @@ impl ModelWorkbook {
                 && (row.state != RowState::Public || is_in_hidden_sheet)
         });
         let unread_indexes = &BTreeSet::from([0, 1]) - sheet_indexes;
-        (rows.cloned().collect(), unread_indexes)
+        let unread_sheets = unread_indexes.into_iter().map(|index| {
+            let rows = self.rows.iter().filter(|row| row.sheet_index == index);
+            (index, rows.cloned().collect())
+        });
+        (rows.cloned().collect(), unread_sheets.collect())
     }
 }
 
@@ -214,7 +218,7 @@ impl Model {
                         let observation = cells["species"]["Bird ".len()..].parse();
                         let mut rows = workbook.rows.iter();
                         let row = rows.find(|row| Ok(row.observation) == observation)?;
-                        (doubts.0.contains(row) || doubts.1.contains(&row.sheet_index))
+                        (doubts.0.contains(row) || doubts.1.contains_key(&row.sheet_index))
                             .then_some(row)
                     });
                     assert!(
@@ -254,7 +258,7 @@ impl Model {
 #[test]
 fn no_combination_of_edits_withdraws_a_doubtful_row_unasked_or_repeats_an_answered_question()
 -> anyhow::Result<()> {
-    let seed_count = std::env::var("LUMEN_IMPORT_SEED_COUNT").map_or(Ok(40), |it| it.parse())?;
+    let seed_count = std::env::var("LUMEN_IMPORT_SEED_COUNT").map_or(Ok(60), |it| it.parse())?;
     let mut coverage = Coverage::default();
     for seed in 0..seed_count {
         let mut model = Model {

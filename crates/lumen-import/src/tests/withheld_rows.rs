@@ -414,8 +414,15 @@ fn row_that_is_public_without_a_source_is_not_reported_as_dropped() {
     assert!(!notes.contains("Dropped: 1"), "the row is public");
     assert!(notes.contains("public until `lumen withdraw`"), "{notes}");
     let command = "a.csv --source bob --forget withheld-rows";
-    let notes = peer.assert_counts(command, "species,sensitive\nCoot,\nEagle,yes\n", [1, 0]);
-    assert!(notes.contains("Dropped: 1"), "{notes}");
+    let notes = peer.assert_counts(
+        command,
+        "species,sensitive\nCoot,\nEagle,yes\nOwl,yes\n",
+        [1, 0],
+    );
+    assert!(
+        notes.contains("Dropped: 1") && notes.contains("1 row (line 3 as "),
+        "{notes}"
+    );
 }
 
 #[test]
@@ -469,8 +476,7 @@ fn known_issue_edited_row_of_another_table_is_published_if_it_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_short_key_identifies_no_withheld_row_of_an_edited_copy() {
+fn short_key_identifies_a_withheld_row_of_an_edited_copy() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "occurrenceID,species,sensitive\nA-16,Heron,\nA-17,Eagle,yes\n";
     peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
@@ -533,13 +539,17 @@ fn row_number_beside_a_global_key_or_after_a_date_identifies_no_row_of_another_f
 }
 
 #[test]
-fn equal_serial_number_causes_no_advice_to_withdraw_a_record_of_another_file() -> Result<()> {
+fn equal_serial_number_neither_withdraws_a_record_of_another_file_nor_calls_the_row_public()
+-> Result<()> {
     let mut peer = MemoryPeer::new()?;
     peer.assert_counts("a.csv --key t", "t,species\n1746079200,Heron\n", [1, 0]);
     let table = "t,species,sensitive\n1746079200,Fox,yes\n1746082800,Vole,\n";
     let command = "b.csv --key t --dataset b --private-rows drop";
     let notes = peer.assert_counts(command, table, [1, 0]);
-    assert!(notes.contains("Dropped: 1"), "{notes}");
+    assert!(
+        notes.contains("If those are the same observations") && !notes.contains("already public"),
+        "{notes}"
+    );
     peer.assert_counts(&format!("{command} --replace"), table, [0, 0]);
     Ok(())
 }
@@ -607,21 +617,31 @@ fn json_line_after_the_last_line_is_a_footer_only_without_a_published_column() -
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_older_copy_ends_the_question_about_last_rows_on_a_second_computer() {
+fn older_copy_does_not_end_the_question_about_last_rows_on_a_second_computer() {
     let (_, mut peer) = create_peers().unwrap().swap_remove(0);
     peer.restore_key().unwrap();
     let older_table = String::from_iter(TABLE.split_inclusive('\n').take(4));
-    peer.assert_counts("a.csv --skip-equal-rows", older_table, [0, 0]);
-    peer.assert_question("a.csv", TABLE, "withheld");
+    peer.assert_counts("a.csv --skip-equal-rows", &older_table, [0, 0]);
+    peer.assert_question("a.csv", TABLE, "withheld 1 row (line 5)");
+    peer.assert_question("b.csv --skip-equal-rows", TABLE, "withheld 1 row (line 5)");
+    peer.assert_counts("a.csv --replace", older_table.replace(",9,", ",8,"), [1, 1]);
+    let table = TABLE.replace(",9,", ",8,");
+    peer.assert_question("a.csv", &table, "withheld 1 row (line 5)");
+    let table = format!("{table}Wren,2024-05-05,1,\n");
+    peer.assert_counts(
+        "a.csv --skip-lines 5 --forget withheld-rows",
+        &table,
+        [1, 0],
+    );
+    peer.assert_counts("a.csv", format!("{table}Tit,2024-05-06,7,\n"), [1, 0]);
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_new_source_publishes_a_withheld_row_on_a_second_computer() {
+fn new_source_asks_about_a_withheld_row_on_a_second_computer() {
     let (_, mut peer) = create_peers().unwrap().swap_remove(0);
     peer.restore_key().unwrap();
-    peer.assert_question("a.csv --source laptop", TABLE, "withheld");
+    peer.assert_question("a.csv --source laptop", TABLE, "withheld 1 row (line 5)");
+    peer.assert_counts("a.csv --source laptop --skip-lines 5", TABLE, [3, 0]);
 }
 
 #[test]
@@ -641,8 +661,7 @@ fn known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer(
 }
 
 #[test]
-#[should_panic(expected = "the row is public")]
-fn known_issue_edited_private_row_with_a_public_serial_number_is_reported_as_dropped() {
+fn edited_private_row_with_a_public_serial_number_is_not_reported_as_dropped() {
     let mut peer = MemoryPeer::new().unwrap();
     peer.assert_counts("a.csv", "occurrenceID,species\n151234002,Eagle\n", [1, 0]);
     let table = "occurrenceID,species,sensitive\n151234002,Aquila,yes\n151234003,Coot,\n";
@@ -651,8 +670,7 @@ fn known_issue_edited_private_row_with_a_public_serial_number_is_reported_as_dro
 }
 
 #[test]
-#[should_panic(expected = "the row is public")]
-fn known_issue_public_row_whose_flag_changes_in_another_file_is_reported_as_dropped() {
+fn public_row_whose_flag_changes_in_another_file_is_not_reported_as_dropped() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "occurrenceID,species,sensitive\n151234002,Eagle,no\n";
     peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
@@ -662,11 +680,84 @@ fn known_issue_public_row_whose_flag_changes_in_another_file_is_reported_as_drop
 }
 
 #[test]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_serial_numbers_that_all_start_with_a_date_identify_no_withheld_row() {
+fn serial_numbers_that_all_start_with_a_date_identify_a_withheld_row() {
     let mut peer = MemoryPeer::new().unwrap();
     let table = "occurrenceID,species,sensitive\n151234002,Coot,\n201205017,Eagle,yes\n";
     peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
     let table = "occurrenceID,species\n201205017,Aquila\n";
     peer.assert_question("b.csv --dataset b", table, "withheld");
+}
+
+#[test]
+fn private_row_that_another_file_or_source_has_published_is_dropped_only_after_its_withdrawal()
+-> Result<()> {
+    for (header, row) in [
+        ("", ""),
+        ("occurrenceID,", "7,"),
+        ("occurrenceID,", "151234002,"),
+    ] {
+        for command in [
+            "a.csv --source bob",
+            "b.csv --dataset b",
+            "b.csv --source bob",
+        ] {
+            let mut peer = MemoryPeer::new()?;
+            let table = format!("{header}species,sensitive\n{row}Eagle,no\n");
+            peer.assert_counts("a.csv --source ann", &table, [1, 0]);
+            let table = table.replace(",no", ",yes") + &row.replace(',', "1,") + "Coot,no\n";
+            let command = format!("{command} --private-rows drop");
+            let notes = peer.assert_counts(&command, &table, [1, 0]);
+            let id = peer.records[0].id().to_string();
+            assert!(
+                notes.contains(&id) && !notes.contains("Dropped"),
+                "{command}: {notes}"
+            );
+            peer.withdraw_species("Eagle");
+            let notes = peer.assert_counts(&command, &table, [0, 0]);
+            assert!(notes.contains("Dropped: 1"), "{command}: {notes}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn growing_file_is_asked_at_most_once_about_the_row_numbers_of_a_withdrawn_dataset() -> Result<()> {
+    let create_table = |species, row_count| {
+        let rows = (1..=row_count).map(|number| format!("{number},{species}\n"));
+        format!("occurrenceID,species\n{}", String::from_iter(rows))
+    };
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("a.csv", create_table("Heron", 5), [5, 0]);
+    peer.withdraw_dataset("a")?;
+    peer.assert_question("b.csv", create_table("Coot", 1), "you have withdrawn");
+    peer.assert_counts(
+        "b.csv --forget withdrawn-rows",
+        create_table("Coot", 1),
+        [1, 0],
+    );
+    for row_count in 2..5 {
+        peer.assert_counts("b.csv", create_table("Coot", row_count), [1, 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_data_directory_asks_about_the_last_rows_of_a_later_import() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts(
+        "a.csv",
+        String::from_iter(TABLE.split_inclusive('\n').take(3)),
+        [2, 0],
+    );
+    let backup = tempfile::tempdir()?;
+    for entry in std::fs::read_dir(&peer.directory)? {
+        let path = entry?.path();
+        if path.is_file() {
+            std::fs::copy(&path, backup.path().join(path.file_name().unwrap()))?;
+        }
+    }
+    peer.assert_counts("a.csv --skip-lines 5", TABLE, [1, 0]);
+    peer.directory = backup;
+    peer.assert_question("a.csv --skip-equal-rows", TABLE, "withheld 1 row (line 5)");
+    Ok(())
 }

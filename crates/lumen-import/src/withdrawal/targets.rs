@@ -15,12 +15,12 @@ use tokio::task::block_in_place;
 
 use super::{CONCURRENT_READ_COUNT, Withdrawal, WithdrawalReport, WithdrawalRequest};
 use crate::comparison::{
-    AuthorRecords, RecordScope, RowIdentity, list_key_columns, may_lack_own_records,
-    needs_network_search, select_writes,
+    AuthorRecords, FAILED_SEARCH_NOTE, RecordScope, RowIdentity, list_key_columns,
+    may_lack_own_records, needs_network_search, select_writes,
 };
 use crate::datasets::{
     ColumnSet, Datasets, IdSet, NO_TAG, Owners, RowHashes, STREAMS_TAG, WithheldRow,
-    get_owner_list_tag,
+    get_owner_list_tag, may_have_unlogged_records,
 };
 use crate::{MIN_ROWS_PER_JOB, Question, QuestionKind, format_count};
 
@@ -67,13 +67,13 @@ pub async fn find_targets(
     }
     let datasets = &block_in_place(|| Datasets::load(data_directory))?;
     let mut remaining_ids = IdSet::from_iter(request.ids.iter().map(RecordId::prefix));
-    let (mut tag, mut unproven_count) = (None, 0);
+    let (mut tag, mut unproven_count, mut owned_count) = (None, 0, 0);
     if let Some(name) = &request.dataset {
         let message = format!("this peer has no dataset {name:?}; `lumen datasets` lists them");
         let dataset = datasets.find_dataset(name).ok_or(create_refusal(message))?;
         tag = Some(dataset.tag);
         remaining_ids = block_in_place(|| datasets.list_member_ids(dataset))?;
-        unproven_count =
+        (unproven_count, owned_count) =
             block_in_place(|| datasets.count_unproven_records(dataset, &remaining_ids))?;
     }
     let owners = block_in_place(|| datasets.find_owners(&remaining_ids))?;
@@ -96,6 +96,7 @@ pub async fn find_targets(
         report,
         foreign_authors: Vec::new(),
     };
+    let has_failed_search = tag.is_some() && !records.verify_stamp(data_directory).await?;
     search.search_own_records().await?;
     match tag {
         Some(_) => search.resolve_dataset_records().await?,
@@ -111,6 +112,15 @@ pub async fn find_targets(
     targets.par_sort_unstable_by_key(|((_, retraction), _)| retraction.target);
     let ids = targets.iter().map(|((_, it), _)| it.target.prefix());
     report.notes = block_in_place(|| datasets.describe_shared_records(ids, tag))?;
+    report
+        .notes
+        .extend(has_failed_search.then(|| FAILED_SEARCH_NOTE.into()));
+    if owned_count > 0 {
+        let records = format_count(owned_count, "record");
+        report.notes.push(format!(
+            "Kept: {records} of another dataset that this one may have too. Withdraw that dataset, or their IDs."
+        ));
+    }
     report.withdrawn_count = targets.len();
     Ok((targets, report))
 }
@@ -269,11 +279,16 @@ impl TargetSearch<'_> {
     async fn describe_recent_records(&self) -> Result<Option<String>> {
         let (datasets, name) = (self.datasets, self.request.dataset.as_deref());
         let searches_network = needs_network_search(&datasets.data_directory)?;
+        let has_unlogged_records = may_have_unlogged_records(&datasets.data_directory)?;
         let Some(dataset) = name
             .and_then(|name| datasets.find_dataset(name))
-            .filter(|_| searches_network)
+            .filter(|_| searches_network || has_unlogged_records)
         else {
             return Ok(None);
+        };
+        let scope = match searches_network {
+            true => RecordScope::Network,
+            false => RecordScope::Local,
         };
         let columns = ColumnSet::from_names(&dataset.columns);
         let (mut ids, mut withdrawn_ids) = (BTreeMap::new(), IdSet::default());
@@ -289,11 +304,7 @@ impl TargetSearch<'_> {
             }
         };
         // The records that are known must not wait for the network.
-        if let Err(error) = self
-            .records
-            .visit_pages(RecordScope::Network, add_page)
-            .await
-        {
+        if let Err(error) = self.records.visit_pages(scope, add_page).await {
             return Ok(Some(format!(
                 "Possibly public: records that this peer does not know, because the search for them failed: {error}. Repeat the withdrawal."
             )));

@@ -346,34 +346,111 @@ async fn withdrawn_row_of_stdin_stops_only_the_files_that_may_have_it() -> Resul
 }
 
 #[tokio::test]
-#[should_panic(expected = "the later row stays public")]
-async fn known_issue_row_from_another_computer_is_missed_once_a_backup_has_made_it_an_own_record() {
-    let run_scenario = async {
-        let mut importer = Importer::start().await?;
-        importer.assert_new_count("a.csv", TABLE, 4);
-        importer.cluster.copy_author_key(0, 4).await?;
-        importer.cluster.wait_until_complete(TIMEOUT).await?;
-        importer.peer_index = 4;
-        let extended = format!("{TABLE}Wren,2024-05-05,5,\n");
-        importer.assert_new_count(
-            "a.csv --skip-equal-rows --forget withheld-rows",
-            &extended,
-            1,
-        );
-        for arguments in [
-            "export --author me --output mine.backup",
-            "import mine.backup",
-            "import a.csv --duplicate-check network",
-        ] {
-            std::fs::write(importer.directory.path().join("a.csv"), TABLE)?;
-            get_stdout(&mut importer.build_command(0, arguments));
-        }
-        let output = importer.build_command(0, "withdraw --dataset a").output()?;
-        anyhow::Ok((output.status.success(), importer.export_text()))
-    };
-    let (has_succeeded, rows) = run_scenario.await.unwrap();
-    assert!(
-        !(has_succeeded && rows.contains("Wren")),
-        "the later row stays public"
+async fn row_from_another_computer_is_noticed_after_a_backup_has_made_it_an_own_record()
+-> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    importer.peer_index = 4;
+    let extended = format!("{TABLE}Wren,2024-05-05,5,\n");
+    importer.assert_new_count(
+        "a.csv --skip-equal-rows --forget withheld-rows",
+        &extended,
+        1,
     );
+    for arguments in [
+        "export --author me --output mine.backup",
+        "import mine.backup",
+        "import a.csv --duplicate-check network",
+    ] {
+        std::fs::write(importer.directory.path().join("a.csv"), TABLE)?;
+        get_stdout(&mut importer.build_command(0, arguments));
+    }
+    importer.peer_index = 0;
+    let id = importer.find_id("Wren");
+    importer.assert_question(
+        "a.csv --replace",
+        TABLE,
+        &[&format!("{id} is not in the file")],
+    );
+    assert_failure(
+        &mut importer.build_command(0, "withdraw --dataset a"),
+        1,
+        &id,
+    );
+    importer.assert_species(&["Wren"]);
+    importer.run_command(0, &format!("withdraw {id}"));
+    importer.run_command(0, "withdraw --dataset a");
+    Ok(())
+}
+
+#[tokio::test]
+async fn row_from_another_computer_is_noticed_despite_a_valid_stamp() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    importer.peer_index = 4;
+    let extended = format!("{TABLE}Wren,2024-05-05,5,\n");
+    importer.assert_new_count(
+        "a.csv --skip-equal-rows --forget withheld-rows",
+        &extended,
+        1,
+    );
+    importer.peer_index = 0;
+    let (id, directory) = (
+        importer.find_id("Wren"),
+        importer.cluster.get_data_directory(0),
+    );
+    let is_noticed = || async { Ok((!directory.join("import-stamp-v1").exists()).then_some(())) };
+    lumen::cluster::poll_until("peer 0 to receive the record", TIMEOUT, is_noticed).await?;
+    // A peer keeps its stamp if the record is outside its slice, as in a large ring.
+    lumen_import::renew_stamp(directory)?;
+    importer.assert_question(
+        "a.csv --replace",
+        TABLE,
+        &[&format!("{id} is not in the file")],
+    );
+    lumen_import::renew_stamp(directory)?;
+    assert_failure(
+        &mut importer.build_command(0, "withdraw --dataset a"),
+        1,
+        &id,
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn own_record_that_an_outdated_log_lacks_is_noticed_after_the_stamp_is_renewed() -> Result<()>
+{
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let directory = importer.cluster.get_data_directory(0);
+    let log = std::fs::read(directory.join("dataset-records-v2"))?;
+    importer.assert_new_count("a.csv", &format!("{TABLE}Wren,2024-05-05,5,\n"), 1);
+    // As after a backup is copied over the data directory.
+    std::fs::write(directory.join("dataset-records-v2"), log)?;
+    std::fs::remove_file(directory.join("import-stamp-v1"))?;
+    importer.assert_new_count("moths.csv", "taxon,trap\nNoctua,A\n", 1);
+    assert!(directory.join("import-stamp-v1").exists());
+    let id = importer.find_id("Wren");
+    assert_failure(
+        &mut importer.build_command(0, "withdraw --dataset a"),
+        1,
+        &id,
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn own_withdrawals_leave_the_stamp_valid() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.run_command(0, &format!("withdraw {}", importer.find_id("Ophrys")));
+    importer.run_command(0, "withdraw --dataset a");
+    importer.run_command(0, "withdraw --dataset a");
+    let directory = importer.cluster.get_data_directory(0);
+    assert!(lumen_import::is_stamp_valid(directory));
+    Ok(())
 }
