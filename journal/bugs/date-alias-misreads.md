@@ -19,6 +19,9 @@ On the swapped day, a time of publication still passes by chance: once in 60,000
 Storing the file's order in each record would be exact, but changes every payload, and helps no published one.
 No reader can exclude that chance: `05/03/2024` at noon UTC on 3 May is both a time of publication and midnight in Auckland. Accepting other minutes only beside a matching time would need every form of time that the import reads, which the first fix lacked.
 
+**Last fix.** No time of day is evidence, so that rule is deleted. Only a timestamp from before September 2020 still decides.
+A later row of `--timestamp-column` with an ambiguous date is now an interval, as it always was without that option, and a filter counts it as unusable instead of guessing. That concerns 132 of a year's 365 days in a file with slashes (arithmetic). A month-first date with periods is now read day first.
+
 **Cost.** A date with trailing text, such as `2024-05-20 morning`, is now counted as unusable. Holders evaluate dates, so this is part of wire version 7.
 
-**Tests.** `only_a_timestamp_that_was_derived_from_the_date_decides_its_order`, `range_on_datum_puts_the_day_first`, and 19 cases in `date_column_is_iso_8601_for_each_usual_spelling`.
+**Tests.** `no_time_of_publication_decides_the_date_order`, `timestamp_from_before_the_first_publication_decides_the_date_order`, `range_on_datum_puts_the_day_first`, and 19 cases in `date_column_is_iso_8601_for_each_usual_spelling`.

@@ -10,11 +10,8 @@ use crate::dates::{DateOrder, OFFSET_SECONDS, parse_local_time, parse_zone, stri
 
 /// The years 0, 1 and 9999 are placeholders.
 const KNOWN_YEARS: std::ops::Range<i16> = 2..9999;
-const MINUTE_US: i64 = 60_000_000;
 /// In 2020. No earlier timestamp is a time of publication.
 const MIN_PUBLICATION_US: i64 = 1_600_000_000_000_000;
-/// An import dates identical rows one microsecond apart. Beyond this many, a timestamp is no evidence.
-const MAX_ROW_OFFSET_US: i64 = 1000;
 
 /// Consecutive days, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,8 +85,9 @@ impl DateSpan {
         (is_whole && KNOWN_YEARS.contains(&first.year())).then_some((Self { first, last }, time))
     }
 
-    /// Whether `timestamp_us` is on the first day in some zone.
-    pub(crate) fn starts_near(&self, timestamp_us: i64) -> bool {
+    /// Whether `timestamp_us` is on the first day in some zone, and is no time of publication. A client can
+    /// publish at any time of day, so only its age proves that.
+    pub(crate) fn is_source_of(&self, timestamp_us: i64) -> bool {
         let Ok(timestamp) = jiff::Timestamp::from_microsecond(timestamp_us) else {
             return false;
         };
@@ -99,7 +97,7 @@ impl DateSpan {
             .as_secs();
         let [min_offset, max_offset] =
             [OFFSET_SECONDS.start(), OFFSET_SECONDS.end()].map(|it| i64::from(*it));
-        (-max_offset..86_400 - min_offset).contains(&seconds)
+        timestamp_us < MIN_PUBLICATION_US && (-max_offset..86_400 - min_offset).contains(&seconds)
     }
 
     /// The shortest span that includes both.
@@ -119,14 +117,6 @@ impl DateSpan {
     pub(crate) fn overlaps(self, other: Self) -> bool {
         self.first <= other.last && other.first <= self.last
     }
-}
-
-/// Whether an import has evidently derived `timestamp_us` from a date, with a whole minute or with the
-/// seconds of `time`. A time of publication has arbitrary seconds and microseconds.
-pub(crate) fn is_derived_timestamp(timestamp_us: i64, time: Time) -> bool {
-    let fraction_us = Time::midnight().duration_until(time).as_micros() as i64 % MINUTE_US;
-    timestamp_us < MIN_PUBLICATION_US
-        || (timestamp_us - fraction_us).rem_euclid(MINUTE_US) <= MAX_ROW_OFFSET_US
 }
 
 /// ISO 8601: a day, a month, a year or an interval of days.

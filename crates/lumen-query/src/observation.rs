@@ -4,10 +4,8 @@
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
-use jiff::civil::Time;
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::date_span::is_derived_timestamp;
 use crate::dates::{DateOrder, split_time};
 use crate::field::{
     DATE_ALIAS, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS, find_in_members, strip_name,
@@ -150,8 +148,8 @@ impl<'a> ObservationFields<'a> {
         (self.find_in_objects(find_whole_date)).or_else(|| self.find_in_objects(join_date_parts))
     }
 
-    /// The days of `text`, a value at `path`. If day and month can be swapped, an import's timestamp
-    /// decides, then the convention of the name or the separator. Otherwise the span includes both readings.
+    /// The days of `text`, a value at `path`. If day and month can be swapped, a timestamp that cannot be a time
+    /// of publication decides, then the convention of the name or the separator. Otherwise the span includes both readings.
     pub(crate) fn parse_days(&self, path: &str, text: &str) -> Option<DateSpan> {
         let day_first = DateSpan::parse(text, DateOrder::DayFirst);
         // Most dates are ISO 8601, which has one reading.
@@ -168,24 +166,13 @@ impl<'a> ObservationFields<'a> {
             (first, second) => return first.or(second),
         };
         let (date_text, ..) = split_time(text.trim())?;
-        let is_source =
-            |days: &DateSpan| days.starts_near(self.timestamp_us) && self.has_derived_timestamp();
+        let is_source = |days: &DateSpan| days.is_source_of(self.timestamp_us);
         let name = path.rsplit('.').next().unwrap_or(path);
         let has_day_first =
             strip_name(DAY_FIRST_NAME, name) == Some("") || date_text.matches('.').count() == 2;
         (readings.into_iter().find(is_source))
             .or(day_first.filter(|_| has_day_first))
             .or(Some(readings[0].join(readings[1])))
-    }
-
-    /// Whether the timestamp is a whole minute, or has the seconds of a time in any field.
-    fn has_derived_timestamp(&self) -> bool {
-        let is_source = |time: &Time| is_derived_timestamp(self.timestamp_us, *time);
-        let find_time = |members: &Members| {
-            (members.iter_cells())
-                .find_map(|(_, text)| split_time(text.trim())?.1.filter(is_source))
-        };
-        is_source(&Time::midnight()) || self.find_in_objects(find_time).is_some()
     }
 }
 

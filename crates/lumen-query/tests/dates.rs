@@ -29,8 +29,8 @@ fn date_column_is_iso_8601_for_each_usual_spelling() {
         (r#""Datum":"06.05.2024 10:00""#, "2024-05-06"),
         (r#""Datum":"06/05/2024""#, "2024-05-06"),
         (r#""observed_on":"14.VI.1987""#, "1987-06-14"),
-        (r#""date":"03/05/2024""#, "2024-05-03"),
-        (r#""date":"05/03/2024""#, "2024-05-03"),
+        (r#""date":"03/05/2024""#, "2024-03-05/2024-05-03"),
+        (r#""date":"05/03/2024""#, "2024-03-05/2024-05-03"),
         (r#""date":"07/06/2024""#, "2024-06-07/2024-07-06"),
         (r#""date":"1987-06-00""#, "1987-06"),
         (r#""date":"198X""#, "1980-01-01/1989-12-31"),
@@ -74,7 +74,7 @@ fn date_column_is_iso_8601_for_each_usual_spelling() {
             r#""Datum":"4326","Year":2024,"Month":5,"Day":3"#,
             "2024-05-03",
         ),
-        (r#""date":"05.03.2024""#, "2024-05-03"),
+        (r#""date":"05.03.2024""#, "2024-03-05"),
         (r#""date":"05.13.2024""#, "2024-05-13"),
         (r#""date":"0000-06-14","@date":"2024""#, ""),
         (r#""modified":"2024-05-31","date":"spring""#, ""),
@@ -146,63 +146,33 @@ fn each_field_has_its_own_count_of_missing_values() {
 }
 
 #[test]
-fn only_a_timestamp_that_was_derived_from_the_date_decides_its_order() {
-    const MINUTE_US: i64 = 60_000_000;
+fn timestamp_from_before_the_first_publication_decides_the_date_order() {
     let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
-    let both = "2024-03-05/2024-05-03";
-    for (members, offset_us, expected) in [
-        (r#""date":"05/03/2024""#, -120 * MINUTE_US + 7, "2024-05-03"),
-        (r#""date":"05/03/2024 6:10""#, 25 * MINUTE_US, "2024-05-03"),
-        (
-            r#""date":"05/03/2024","time":"6:10""#,
-            370 * MINUTE_US,
-            "2024-05-03",
-        ),
-        (
-            r#""date":"05/03/2024 00:00","time":"14h23""#,
-            863 * MINUTE_US,
-            "2024-05-03",
-        ),
-        (
-            r#""date":"05/03/2024","at":"2024-05-03T06:10:07""#,
-            370 * MINUTE_US + 7_000_000,
-            "2024-05-03",
-        ),
+    for (date, timestamp_seconds, expected) in [
         // Midnight in Amsterdam, whose offset was 0:19:32.
-        (
-            r#""date":"05/03/1935""#,
-            -1_093_997_972_000_000 - MAY_3_2024_US,
-            "1935-05-03",
-        ),
-        // Times of publication.
-        (r#""date":"05/03/2024""#, 720 * MINUTE_US + 345_678, both),
-        (r#""date":"05/03/2024""#, 727 * MINUTE_US + 13_000_000, both),
-        (
-            r#""date":"05/03/2024 6:10:07""#,
-            720 * MINUTE_US + 8_000_000,
-            both,
-        ),
+        ("05/03/1935", -1_093_997_972, "1935-05-03"),
+        ("05/03/2019 6:10", 1_551_766_200, "2019-03-05"),
+        ("05.03.2019", 1_556_841_600, "2019-05-03"),
+        ("05/03/2019", 0, "2019-03-05/2019-05-03"),
     ] {
-        let payload = format!("{{{members}}}");
-        let row = columns.project_payload(payload.as_bytes(), MAY_3_2024_US + offset_us);
+        let payload = format!(r#"{{"date":"{date}"}}"#);
+        let row = columns.project_payload(payload.as_bytes(), timestamp_seconds * 1_000_000);
         let row: serde_json::Value = serde_json::from_slice(&row).unwrap();
-        assert_eq!(row["date"], expected, "{members} {offset_us}");
+        assert_eq!(row["date"], expected, "{date}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the time of publication decides")]
-fn known_issue_publication_at_a_whole_minute_decides_the_date_order() {
+fn no_time_of_publication_decides_the_date_order() {
     let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
-    for (date, minute_count) in [("05/03/2024", 727), ("05/03/2024 6:10", 720)] {
-        let payload = format!(r#"{{"date":"{date}"}}"#);
-        let timestamp_us = MAY_3_2024_US + minute_count * 60_000_000;
-        let row = columns.project_payload(payload.as_bytes(), timestamp_us);
-        let row: serde_json::Value = serde_json::from_slice(&row).unwrap();
-        assert_eq!(
-            row["date"], "2024-03-05/2024-05-03",
-            "the time of publication decides"
-        );
+    for date in ["05/03/2024", "05/03/2024 6:10", "05/03/2024 6:10:07"] {
+        for seconds in (0..86_400).step_by(60).flat_map(|it| [it, it + 7]) {
+            let payload = format!(r#"{{"date":"{date}"}}"#);
+            let timestamp_us = MAY_3_2024_US + seconds * 1_000_000;
+            let row = columns.project_payload(payload.as_bytes(), timestamp_us);
+            let row: serde_json::Value = serde_json::from_slice(&row).unwrap();
+            assert_eq!(row["date"], "2024-03-05/2024-05-03", "{date} {seconds}");
+        }
     }
 }
 
