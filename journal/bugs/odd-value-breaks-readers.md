@@ -12,6 +12,8 @@ A timestamp before the year 1 is null in Parquet, and counted.
 The tester of that fix, a model, found two more. A NUL made GDAL drop the next CSV row, and is now U+FFFD. pyarrow refuses the column `__filename`, which now gets an underscore.
 
 **Open.** DuckDB refuses JSON whose names differ only in case, even in different records, and pyarrow a field that is a number in one and text in another. A stream cannot rename a field for a later record; Parquet has neither fault.
-pyogrio, but not its Arrow reader, fails on a GeoJSON property that looks like an impossible date.
+Renaming or retyping the later one would let one contributor's record change another's.
 
-**Tests.** `only_values_that_break_a_reader_become_text` and `odd_values_become_text_and_are_counted`.
+pyogrio failed on a GeoJSON property such as `2024-02-30`, the year 0 or a leap second, which GDAL types as a date and Python refuses. Such a string now becomes its JSON text, and is counted.
+
+**Tests.** `impossible_date_becomes_its_json_text_in_geojson`, `only_dates_that_break_pyogrio_are_impossible`, `only_values_that_break_a_reader_become_text` and `odd_values_become_text_and_are_counted`.

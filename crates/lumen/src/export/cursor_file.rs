@@ -13,6 +13,7 @@ use lumen_store::platform::{PositionedReader, rename_file, sync_file, truncate_a
 
 use super::ExportSelection;
 use super::output_files::{open_for_appending, sync_parent_directory, try_lock_at_path};
+use super::output_receipt::{find_finished_output, remove_receipt, write_receipt};
 use super::unsaved_ids::UnsavedIds;
 use crate::ring_walk::merge_ids;
 
@@ -62,16 +63,28 @@ impl CursorFile {
             Ok(file) => verify_file(file, selection).map(Some),
         }
         .with_context(|| format!("cannot use {} as --cursor", cursor.path.display()))?;
-        cursor.add_ids_of_interrupted_update()?;
-        Ok(cursor)
+        if !cursor.add_ids_of_interrupted_update()? {
+            return Ok(cursor);
+        }
+        let Some(output_path) = find_finished_output(&cursor.path, &cursor.read_update_id()?)
+        else {
+            return Ok(cursor);
+        };
+        tracing::warn!(
+            "an interrupted export has finished {}, so its records are not exported again",
+            output_path.display()
+        );
+        let path = cursor.path.clone();
+        cursor.commit_update()?;
+        Self::open(&path, selection)
     }
 
     /// The run that has left a whole update may have written its output. That of release 0.3.0 has noted
-    /// its IDs nowhere else.
-    fn add_ids_of_interrupted_update(&mut self) -> anyhow::Result<()> {
+    /// its IDs nowhere else. Returns whether there is such an update.
+    fn add_ids_of_interrupted_update(&mut self) -> anyhow::Result<bool> {
         let Ok((offset, id_count)) = verify_file(self.update_file.try_clone()?, &self.selection)
         else {
-            return Ok(());
+            return Ok(false);
         };
         let mut file = self.update_file.try_clone()?;
         file.seek(SeekFrom::Start(offset))?;
@@ -87,7 +100,26 @@ impl CursorFile {
                 ids.push(id);
             }
         }
-        Ok(self.unsaved_ids.add_earlier_ids(ids)?)
+        self.unsaved_ids.add_earlier_ids(ids)?;
+        Ok(true)
+    }
+
+    /// The checksums of the whole update, and of the cursor if it exists.
+    fn read_update_id(&self) -> io::Result<String> {
+        let cursor = self.id_extent.map(|_| File::open(&self.path)).transpose()?;
+        let mut update_id = String::new();
+        for mut file in [&self.update_file].into_iter().chain(&cursor) {
+            let mut checksum = [0; blake3::OUT_LEN];
+            file.seek(SeekFrom::End(-(CHECKSUM_BYTES as i64)))?;
+            file.read_exact(&mut checksum)?;
+            update_id += &blake3::Hash::from(checksum).to_hex();
+        }
+        Ok(update_id)
+    }
+
+    /// Call this after [`Self::prepare_update`], before `staged_path` is renamed to the absolute `output_path`.
+    pub fn record_output(&self, staged_path: &Path, output_path: &Path) -> io::Result<()> {
+        write_receipt(&self.path, self.read_update_id()?, staged_path, output_path)
     }
 
     /// The IDs, in ascending order.
@@ -127,6 +159,7 @@ impl CursorFile {
     pub fn commit_update(mut self) -> anyhow::Result<()> {
         rename_file(&self.update_path, &self.path)?;
         sync_parent_directory(&self.path)?;
+        remove_receipt(&self.path)?;
         if !self.unsaved_ids.earlier_ids().is_empty() {
             self.id_extent = Some(verify_file(File::open(&self.path)?, &self.selection)?);
         }
@@ -248,6 +281,35 @@ mod tests {
         drop(cursor);
         assert_eq!(update_cursor(&path, &[7], true)?, [1, 2, 4, 5, 7, 9]);
         assert_eq!(std::fs::read_dir(&directory)?.count(), 1);
+        Ok(())
+    }
+
+    #[test]
+    fn interrupted_update_is_committed_only_beside_its_unchanged_output_and_cursor()
+    -> anyhow::Result<()> {
+        for (content, keeps_cursor, expected) in [
+            (Some("record 7"), true, &[2, 7][..]),
+            (Some("record 8"), true, &[2]),
+            (None, true, &[2]),
+            (Some("record 7"), false, &[]),
+        ] {
+            let directory = tempfile::tempdir()?;
+            let [path, staged_path, output_path] =
+                ["cursor", "staged", "output"].map(|name| directory.path().join(name));
+            update_cursor(&path, &[2], true)?;
+            let cursor = CursorFile::open(&path, &ExportSelection::default())?;
+            cursor.prepare_update([Ok(IdPrefix::from_u128(7))].into_iter())?;
+            std::fs::write(&staged_path, "record 7")?;
+            cursor.record_output(&staged_path, &output_path)?;
+            drop(cursor);
+            content
+                .map(|it| std::fs::write(&output_path, it))
+                .transpose()?;
+            if !keeps_cursor {
+                std::fs::remove_file(&path)?;
+            }
+            assert_eq!(update_cursor(&path, &[], true)?, expected);
+        }
         Ok(())
     }
 

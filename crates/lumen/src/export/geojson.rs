@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::encoding::{encode_opaque_payload, format_timestamp, replace_separators};
-use super::portable_json::convert_to_portable;
+use super::portable_json::{convert_to_portable, is_impossible_date};
 use super::table::{ExportTable, METADATA_COLUMNS, OPAQUE_COLUMNS, expand_properties};
 
 /// JSON values with distinct names, in their order.
@@ -107,6 +107,13 @@ fn write_feature(
     let mut is_unchanged = true;
     for (name, value) in members.into_iter().flat_map(|it| expand_properties(it).0) {
         is_unchanged &= properties.append_value(name, value);
+    }
+    for value in properties
+        .0
+        .values_mut()
+        .filter(|it| is_impossible_date(it))
+    {
+        (*value, is_unchanged) = (Cow::Owned(to_raw_value(value.get())?), false);
     }
     table.count_row(is_unchanged);
     let feature = Feature {

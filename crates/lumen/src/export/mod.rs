@@ -7,6 +7,7 @@ mod encoding;
 mod geojson;
 mod manifest;
 mod output_files;
+mod output_receipt;
 mod page_source;
 mod parquet_table;
 mod partial_file;
@@ -154,7 +155,7 @@ pub async fn export_to_file(
             manifest.add_id(entry?.id);
         }
     }
-    file.finish_output(table.as_ref(), &report)?;
+    file.finish_output(table.as_ref(), &report, cursor_file.as_ref())?;
     manifest.map(|it| it.commit(&report)).transpose()?;
     cursor_file.map(CursorFile::commit_update).transpose()?;
     report_unfitting_values(table.as_ref(), &mut report);

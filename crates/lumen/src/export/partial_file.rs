@@ -230,17 +230,19 @@ impl PartialFile {
         mut self,
         table: Option<&ExportTable>,
         report: &ExportReport,
+        cursor: Option<&CursorFile>,
     ) -> anyhow::Result<()> {
         if let Some(table) = table {
-            self.rename_to_output(write_temporary_file(&self.output_path, |output| {
+            let path = write_temporary_file(&self.output_path, |output| {
                 table.write_rows(read_from_start(&self.file)?, output)
-            })?)?;
+            })?;
+            self.rename_to_output(path, cursor)?;
             fs_err::remove_file(&self.partial_path)?;
         } else {
             (self.file.write_all(&self.query.encode_footer(report)))
                 .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
             sync_file(&self.file)?;
-            self.rename_to_output(self.partial_path.clone())?;
+            self.rename_to_output(self.partial_path.clone(), cursor)?;
         }
         self.invalidate_checkpoint()?;
         match fs_err::remove_file(get_temporary_path(&self.checkpoint_path)) {
@@ -250,7 +252,10 @@ impl PartialFile {
     }
 
     /// Fails, and keeps both files, if another program has created the output.
-    fn rename_to_output(&self, path: PathBuf) -> anyhow::Result<()> {
+    fn rename_to_output(&self, path: PathBuf, cursor: Option<&CursorFile>) -> anyhow::Result<()> {
+        if let Some(cursor) = cursor {
+            cursor.record_output(&path, &self.output_path)?;
+        }
         let mut path = TempPath::try_from_path(path)?;
         path.disable_cleanup(true);
         rename_without_replacing(path, &self.output_path).or_else(|error| {
@@ -346,7 +351,7 @@ mod tests {
             std::fs::write(&path, "notes")?;
             let table = ExportTable::new(format, None);
             assert!(
-                file.finish_output(table.as_ref(), &ExportReport::default())
+                file.finish_output(table.as_ref(), &ExportReport::default(), None)
                     .is_err()
             );
             assert_eq!(std::fs::read_to_string(&path)?, "notes");
@@ -389,7 +394,7 @@ mod tests {
                 record_count,
                 ..ExportReport::default()
             };
-            if file.finish_output(None, &report).is_err() {
+            if file.finish_output(None, &report, None).is_err() {
                 std::fs::remove_file(&path)?;
             }
         }
@@ -454,7 +459,7 @@ mod tests {
         open_file()?.start_resumption(None)?;
         let mut file = open_file()?;
         assert!(file.start_resumption(None)?.is_none());
-        file.finish_output(None, &ExportReport::default())?;
+        file.finish_output(None, &ExportReport::default(), None)?;
         assert_eq!(directory.path().read_dir()?.count(), 1);
         Ok(())
     }

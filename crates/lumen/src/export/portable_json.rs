@@ -50,6 +50,58 @@ fn is_portable_number(text: &str) -> bool {
         && (text.parse().is_ok_and(f64::is_normal) || is_zero())
 }
 
+/// Whether `value` is a string that GDAL takes for a date or a time, but that Python cannot represent, such as
+/// `2024-02-30`. GDAL checks each number separately, and pyogrio then fails on the whole file.
+pub(super) fn is_impossible_date(value: &RawValue) -> bool {
+    let is_candidate = value.get().starts_with('"') && value.get().contains(['-', '/', ':', '\\']);
+    let Some(Ok(text)) = is_candidate.then(|| serde_json::from_str::<String>(value.get())) else {
+        return false;
+    };
+    let text = text.trim();
+    if !text
+        .chars()
+        .all(|it| it.is_ascii_digit() || "-/:.+ TZ".contains(it))
+    {
+        return false;
+    }
+    let has_leap_second = text
+        .split(':')
+        .nth(2)
+        .is_some_and(|it| it.starts_with("60"));
+    let date = text.split([' ', 'T']).next().unwrap_or(text);
+    let parts = Vec::from_iter(date.rsplitn(3, ['-', '/']));
+    let is_impossible = || {
+        let [day, month, year] = parts[..] else {
+            return None;
+        };
+        let parse_part = |text: &str, max| {
+            text.parse()
+                .ok()
+                .filter(|it| text.len() == 2 && (1..=max).contains(it))
+        };
+        let (day, month) = (parse_part(day, 31)?, parse_part(month, 12)?);
+        let year = year.parse::<i16>().ok()? + if year.len() == 2 { 2000 } else { 0 };
+        Some(year < 1 || jiff::civil::Date::new(year, month, day).is_err())
+    };
+    has_leap_second || is_impossible() == Some(true)
+}
+
+#[test]
+fn only_dates_that_break_pyogrio_are_impossible() {
+    let impossible = "2024-02-30|2023/02/29| 2024-04-31 10:00|24-02-30|0000-01-01|-002024-01-01T00:00:00Z|12024-01-01|2016-12-31T23:59:60Z|23:59:60";
+    let others =
+        "2024-02-29|00-02-29|2024-13-01|1987-06-00|2024-2-30|2024-02-30 am|31-12-2024|10:60|-4|";
+    for (texts, expected) in [(impossible, true), (others, false)] {
+        for text in texts.split('|') {
+            assert_eq!(
+                is_impossible_date(&to_raw_value(text).unwrap()),
+                expected,
+                "{text}"
+            );
+        }
+    }
+}
+
 #[test]
 fn only_values_that_break_a_reader_become_text() {
     let nest = |depth| "[".repeat(depth) + &"]".repeat(depth);

@@ -211,7 +211,12 @@ impl ExportQuery {
             (
                 "--cursor",
                 self.cursor_path.as_deref(),
-                &["", "next", "unsaved"],
+                &[
+                    "",
+                    "next",
+                    "unsaved",
+                    super::output_receipt::RECEIPT_EXTENSION,
+                ],
             ),
             ("--manifest", self.manifest_path.as_deref(), &[""]),
         ] {

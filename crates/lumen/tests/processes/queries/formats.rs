@@ -218,6 +218,21 @@ async fn odd_values_become_text_and_are_counted() -> Result<()> {
 }
 
 #[tokio::test]
+async fn impossible_date_becomes_its_json_text_in_geojson() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let record = sign_record(0, 0, br#"{"date":"2024-02-30","end":"2024-02-29"}"#);
+    save_records(cluster.get_client(0), &[record]).await?;
+
+    let text = get_stdout(&mut cluster.build_command(1, &["export", "--format=geojson"]));
+
+    assert!(
+        text.contains(r#""date":"\"2024-02-30\"","end":"2024-02-29""#),
+        "{text}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn point_is_exported_where_the_area_selected_it() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
     let geometry = json!({"type": "Point", "coordinates": [4.35, 50.85]});

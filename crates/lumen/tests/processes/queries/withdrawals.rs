@@ -83,6 +83,17 @@ fn sign_retraction(record: &Bytes, key: &lumen_core::SecretKey) -> Result<Bytes>
 
 #[tokio::test]
 async fn cursor_reports_the_withdrawals_of_a_run_that_failed_after_its_output() -> Result<()> {
+    check_export_after_a_late_failure(false).await
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn cursor_repeats_no_record_of_a_failed_run_whose_output_exists() -> Result<()> {
+    check_export_after_a_late_failure(true).await
+}
+
+#[cfg(unix)]
+async fn check_export_after_a_late_failure(keeps_output: bool) -> Result<()> {
     let cluster = TestCluster::start(4).await?;
     let directory = tempfile::tempdir()?;
     let records = [b"orchid", b"bellis"].map(|payload| sign_record(1, 1, payload));
@@ -108,9 +119,15 @@ async fn cursor_reports_the_withdrawals_of_a_run_that_failed_after_its_output() 
     );
     let retraction = sign_retraction(&records[0], &create_author_key(1))?;
     save_records(cluster.get_client(0), &[retraction]).await?;
+    if !keeps_output {
+        std::fs::remove_file(directory.path().join("1.jsonl"))?;
+    }
     for (name, expected_count) in [("2.jsonl", 1), ("3.jsonl", 0)] {
         let report = get_json(&mut build_export(name));
-        assert_eq!(report["record_count"], expected_count);
+        assert_eq!(
+            report["record_count"],
+            expected_count * u64::from(!keeps_output)
+        );
         assert_eq!(report["withdrawn_count"], expected_count);
         assert!(!directory.path().join("cursor.unsaved").exists());
     }
