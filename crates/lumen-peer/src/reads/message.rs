@@ -80,7 +80,7 @@ pub(super) enum GetResponse {
         /// The matched retractions of the record.
         retractions: Vec<Bytes>,
         /// Whether the store has further retractions, which may be by any key.
-        has_unmatched_retractions: bool,
+        has_omitted_retractions: bool,
     },
 }
 

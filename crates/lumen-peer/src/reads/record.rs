@@ -58,7 +58,7 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
         id,
         copy: SetOnce::new(),
         retractions: Mutex::default(),
-        has_unmatched_retractions: AtomicBool::new(false),
+        has_omitted_retractions: AtomicBool::new(false),
         has_future_copy: AtomicBool::new(false),
         asked_ids: Mutex::default(),
     };
@@ -72,7 +72,7 @@ pub(crate) async fn find_record(reads: &Reads, id: RecordId) -> Result<FoundReco
         let matched = retractions.iter().find(|it| !it.is_unmatched_retraction());
         let subject = matched.ok_or(ReadError::NotFound)?.subject();
         let retraction_search = RetractionSearch::new(reads, subject, retractions);
-        let is_confirmed = !search.has_unmatched_retractions.into_inner()
+        let is_confirmed = !search.has_omitted_retractions.into_inner()
             || Box::pin(retraction_search.ask_quorum(holders, None)).await;
         return Err(create_withdrawal_error(
             retraction_search.into_retractions(),
@@ -123,8 +123,8 @@ struct RecordSearch<'a> {
     copy: SetOnce<(Record, (PeerId, Ballot))>,
     /// Only the own store adds unmatched ones.
     retractions: Mutex<Vec<Record>>,
-    /// Whether another store has omitted unmatched retractions.
-    has_unmatched_retractions: AtomicBool,
+    /// Whether another store has omitted retractions: unmatched ones, or those beyond the limit of a response.
+    has_omitted_retractions: AtomicBool,
     /// Whether a store has a valid copy that is too far in the future to be returned.
     has_future_copy: AtomicBool,
     asked_ids: Mutex<BTreeSet<PeerId>>,
@@ -271,10 +271,10 @@ impl RecordSearch<'_> {
                 GetResponse::Absent {
                     ballot,
                     retractions,
-                    has_unmatched_retractions,
+                    has_omitted_retractions,
                 } => {
-                    (self.has_unmatched_retractions)
-                        .fetch_or(has_unmatched_retractions, Ordering::Relaxed);
+                    (self.has_omitted_retractions)
+                        .fetch_or(has_omitted_retractions, Ordering::Relaxed);
                     (
                         ballot,
                         Err(verify_retractions(reads, id, retractions).await?),

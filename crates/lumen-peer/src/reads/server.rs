@@ -51,7 +51,8 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                     let response = GetResponse::Absent {
                         ballot,
                         retractions: encode_retractions(&matched),
-                        has_unmatched_retractions: unmatched.iter().any(lacks_matched_form),
+                        has_omitted_retractions: matched.len() > MAX_RETRACTION_COUNT
+                            || unmatched.iter().any(lacks_matched_form),
                     };
                     stream.sender.send_message(&response).await
                 }
@@ -59,7 +60,10 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         }
         ReadRequest::GetRetractions(subject, known) => {
             let reading = read_local_retractions(reads, subject, &known);
-            let (ballot, retractions) = timeout(REQUEST_TIMEOUT, reading).await?;
+            let (mut ballot, retractions) = timeout(REQUEST_TIMEOUT, reading).await?;
+            // A vote asserts that the list is whole.
+            let is_truncated = retractions.len() > MAX_RETRACTION_COUNT;
+            ballot.withhold_votes(is_truncated.then_some(AddressRange::FULL));
             let response = RetractionVote {
                 ballot,
                 retractions: encode_retractions(&retractions),

@@ -120,3 +120,29 @@ fn withdrawn_record_has_a_second_retraction_that_no_store_has_matched() {
         assert_eq!(result, Err(ReadError::Withdrawn(expected)));
     });
 }
+
+#[test]
+fn withdrawal_with_more_retractions_than_a_response_holds_is_unconfirmed() {
+    run_simulation(1, async |simulation| {
+        let peers = start_voters(&simulation).await;
+        let (key, target) = (simulation.create_key(), RecordId([7; 32]));
+        let timestamp = simulation.create_records(1, 1)[0].timestamp();
+        let retractions = Vec::from_iter((0..257).map(|index: u32| {
+            let successor = Some(RecordId(std::array::from_fn(|it| {
+                index.to_be_bytes()[it % 4]
+            })));
+            VerifiedRecord::sign_retraction(&key, timestamp, Retraction { target, successor })
+        }));
+        // The reader lacks them, as one that is no holder does.
+        append_records(&peers[1..], &retractions[..256]);
+        let result = peers[0].peer().find_record(target).await;
+        assert!(matches!(result, Err(ReadError::Withdrawn(found)) if found.len() == 256));
+
+        append_records(&peers[1..], &retractions[256..]);
+        let result = peers[0].peer().find_record(target).await;
+        assert!(
+            matches!(result, Err(ReadError::UnconfirmedWithdrawal(_))),
+            "a truncated list of retractions is confirmed"
+        );
+    });
+}
