@@ -10,6 +10,8 @@ use crate::{Epoch, HistoryMap, Lineage, StoreId, VoterHistory};
 
 /// A further loss counts as one of unknown records.
 const MAX_LOST_RECORD_COUNT: usize = 4096;
+/// A recovery makes a store forget the older ones.
+const MAX_DORMANT_LINEAGE_COUNT: usize = 32;
 
 /// An epoch for each address that only rises. The default is 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -264,6 +266,26 @@ impl Ledger {
         let epoch = epoch.into_iter().chain(self.lost_records.get(&id).copied());
         if let Some(epoch @ 1..) = epoch.max() {
             self.lost_records.insert(id, epoch);
+        }
+    }
+
+    /// Forgets the oldest dormant lineages in `range` beyond the limit, as [`Self::forget_range`] would. Only
+    /// those whose epochs are below all active ones qualify, so that their floor ends no other active vote.
+    pub(crate) fn forget_old_lineages(&mut self, range: AddressRange) {
+        for (part, active, dormant) in self.list_parts(range) {
+            let get_epoch =
+                |lineage: &Lineage| dormant.select_lineages(|it| it == lineage).get_max_epoch();
+            let mut epochs = Vec::from_iter(dormant.branches().keys().map(get_epoch));
+            epochs.sort_unstable();
+            let Some(&floor) = epochs.iter().rev().nth(MAX_DORMANT_LINEAGE_COUNT) else {
+                continue;
+            };
+            if active.iter_configurations().all(|it| it.epoch() > floor) {
+                let forgotten = dormant.select_lineages(|it| get_epoch(it) <= floor);
+                (self.former_origins).merge_history(part, &forgotten.list_origins());
+                self.vote_floors.raise_epoch(part, floor);
+                (self.dormant_histories).insert(part, dormant.select_absent_lineages(&forgotten));
+            }
         }
     }
 

@@ -244,6 +244,7 @@ impl VoterState {
     /// to holders that the recovery does not ask. A withdrawal leaves that epoch only as a vote floor.
     /// A store that has lost its vote since an earlier try refuses too, so that the next one gets a new epoch.
     pub fn accept_recovery(&mut self, proposals: &HistoryMap) -> bool {
+        (proposals.iter()).for_each(|(range, _)| self.ledger.forget_old_lineages(range));
         let is_accepted = proposals.iter().all(|(range, history)| {
             let mut parts = self.ledger.list_parts(range).into_iter();
             self.ledger.get_used_epoch(range) <= history.get_max_epoch()

@@ -2,6 +2,8 @@
 
 #[path = "voters/after_recovery.rs"]
 mod after_recovery;
+#[path = "voters/repeated_recoveries.rs"]
+mod repeated_recoveries;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
