@@ -20,7 +20,9 @@ Storing the file's order in each record would be exact, but changes every payloa
 No reader can exclude that chance: `05/03/2024` at noon UTC on 3 May is both a time of publication and midnight in Auckland. Accepting other minutes only beside a matching time would need every form of time that the import reads, which the first fix lacked.
 
 **Last fix.** No time of day is evidence, so that rule is deleted. Only a timestamp from before September 2020 still decides.
-A later row of `--timestamp-column` with an ambiguous date is now an interval, as it always was without that option, and a filter counts it as unusable instead of guessing. That concerns 132 of a year's 365 days in a file with slashes (arithmetic). A month-first date with periods is now read day first.
+A later row of `--timestamp-column` with an ambiguous date is now an interval, as it always was without that option, and a filter counts it as unusable instead of guessing. That concerns 132 of a year's 365 days in a file with slashes (arithmetic). A date with periods has the day first, unless an import can have derived the timestamp from the other reading; then it is the interval too.
+
+The client tester, a model, also found that `@date` lacked short Roman months in a column of their own, and the name `tag`. It reads both now. A Unix time has no local calendar, so it stays unusable, and the manual says so.
 
 **Cost.** A date with trailing text, such as `2024-05-20 morning`, is now counted as unusable. Holders evaluate dates, so this is part of wire version 7.
 

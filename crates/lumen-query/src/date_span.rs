@@ -12,6 +12,8 @@ use crate::dates::{DateOrder, OFFSET_SECONDS, parse_local_time, parse_zone, stri
 const KNOWN_YEARS: std::ops::Range<i16> = 2..9999;
 /// In 2020. No earlier timestamp is a time of publication.
 const MIN_PUBLICATION_US: i64 = 1_600_000_000_000_000;
+/// An import dates identical rows one microsecond apart.
+const MAX_ROW_OFFSET_US: i64 = 1000;
 
 /// Consecutive days, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,9 +87,19 @@ impl DateSpan {
         (is_whole && KNOWN_YEARS.contains(&first.year())).then_some((Self { first, last }, time))
     }
 
-    /// Whether `timestamp_us` is on the first day in some zone, and is no time of publication. A client can
-    /// publish at any time of day, so only its age proves that.
+    /// Whether `timestamp_us` was derived from the first day. A client can publish at any time of day, so only
+    /// its age proves that it is no time of publication.
     pub(crate) fn is_source_of(&self, timestamp_us: i64) -> bool {
+        timestamp_us < MIN_PUBLICATION_US && self.starts_near(timestamp_us)
+    }
+
+    /// Whether an import can have derived `timestamp_us` from the first day and a time in whole seconds.
+    pub(crate) fn may_be_source_of(&self, timestamp_us: i64) -> bool {
+        timestamp_us.rem_euclid(1_000_000) <= MAX_ROW_OFFSET_US && self.starts_near(timestamp_us)
+    }
+
+    /// Whether `timestamp_us` is on the first day in some zone.
+    fn starts_near(&self, timestamp_us: i64) -> bool {
         let Ok(timestamp) = jiff::Timestamp::from_microsecond(timestamp_us) else {
             return false;
         };
@@ -97,7 +109,7 @@ impl DateSpan {
             .as_secs();
         let [min_offset, max_offset] =
             [OFFSET_SECONDS.start(), OFFSET_SECONDS.end()].map(|it| i64::from(*it));
-        timestamp_us < MIN_PUBLICATION_US && (-max_offset..86_400 - min_offset).contains(&seconds)
+        (-max_offset..86_400 - min_offset).contains(&seconds)
     }
 
     /// The shortest span that includes both.

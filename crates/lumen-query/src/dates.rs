@@ -226,6 +226,10 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
     (suffix == word || !name.contains(is_digit) && split_meridiem(name).is_none()).then_some(zone)
 }
 
+pub(crate) fn is_roman_month(text: &str) -> bool {
+    (ROMAN_MONTHS.split(' ')).any(|numeral| numeral.eq_ignore_ascii_case(text))
+}
+
 fn is_year(part: &str) -> bool {
     part.len() == 4 && part.trim_end_matches(UNKNOWN_DIGITS).chars().all(is_digit)
 }

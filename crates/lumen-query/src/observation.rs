@@ -6,7 +6,7 @@ use std::cell::OnceCell;
 
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::dates::{DateOrder, split_time};
+use crate::dates::{DateOrder, is_roman_month, split_time};
 use crate::field::{
     DATE_ALIAS, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS, find_in_members, strip_name,
 };
@@ -18,7 +18,7 @@ const SPECIES_PATHS: &str = "species|scientificName|taxonName|taxon.name|Wetensc
 const DATE_PATHS: &str = "eventDate|observed_on|observationDate|date|obsDt|dateObserved|\
     collectionDate|dateCollected|earliestDateCollected|datum|fecha|datetime|\
     time_observed_at|observed_at";
-const DATE_PART_PATHS: [&str; 3] = ["year|jaar|jahr", "month|maand|monat", "day|dag"];
+const DATE_PART_PATHS: [&str; 3] = ["year|jaar|jahr", "month|maand|monat", "day|dag|tag"];
 /// Those of the longitude and the latitude, which is the order of GeoJSON.
 const POSITION_PATHS: [&str; 2] = [
     "decimalLongitude|longitude|lon|lng|long",
@@ -170,8 +170,10 @@ impl<'a> ObservationFields<'a> {
         let name = path.rsplit('.').next().unwrap_or(path);
         let has_day_first =
             strip_name(DAY_FIRST_NAME, name) == Some("") || date_text.matches('.').count() == 2;
+        // An import with `--date-order month-first` may have derived the timestamp.
+        let is_contradicted = readings[1].may_be_source_of(self.timestamp_us);
         (readings.into_iter().find(is_source))
-            .or(day_first.filter(|_| has_day_first))
+            .or(day_first.filter(|_| has_day_first && !is_contradicted))
             .or(Some(readings[0].join(readings[1])))
     }
 }
@@ -189,16 +191,19 @@ fn parse_degrees(value: &RawValue, axis: usize) -> Option<f64> {
 }
 
 fn join_date_parts(members: &Members) -> Option<DateSpan> {
-    let parse_part = |value| {
+    let parse_part = |value, is_month: bool| {
         let text = get_cell_text(value);
-        let is_month_name = text.len() >= 3 && text.chars().all(char::is_alphabetic);
+        let is_month_name = text.len() >= 3 && text.chars().all(char::is_alphabetic)
+            || is_month && is_roman_month(&text);
         match ColumnType::Integer.parse_cell(text.clone()) {
             // A negative number is a code for a missing value.
             Some(Cell::Integer(number)) => (number >= 0).then(|| number.to_string()),
             _ => is_month_name.then(|| text.into()),
         }
     };
-    let parts = (DATE_PART_PATHS.iter()).map_while(|it| find_in_paths(members, it, &parse_part));
+    let parts = (DATE_PART_PATHS.iter().enumerate()).map_while(|(index, paths)| {
+        find_in_paths(members, paths, &|it| parse_part(it, index == 1))
+    });
     let parts = Vec::from_iter(parts);
     parts.first().filter(|year| year.len() == 4)?;
     DateSpan::parse(&parts.join(" "), DateOrder::DayFirst)

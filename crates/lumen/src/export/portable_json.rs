@@ -64,33 +64,33 @@ pub(super) fn is_impossible_date(value: &RawValue) -> bool {
     {
         return false;
     }
-    let has_leap_second = text
-        .split(':')
-        .nth(2)
-        .is_some_and(|it| it.starts_with("60"));
-    let date = text.split([' ', 'T']).next().unwrap_or(text);
-    let parts = Vec::from_iter(date.rsplitn(3, ['-', '/']));
+    let seconds = text.split(':').nth(2).unwrap_or_default();
+    // GDAL rounds to milliseconds.
+    let has_leap_second = seconds.starts_with("60") || ("59.9995".."59:").contains(&seconds);
     let is_impossible = || {
-        let [day, month, year] = parts[..] else {
-            return None;
+        let year_length = 1 + text.get(1..)?.find(['-', '/'])?;
+        let (year, remainder) = text.split_at(year_length);
+        let parse_part = |offset: usize, max| {
+            let digits = remainder
+                .get(offset..offset + 3)?
+                .strip_prefix(['-', '/'])?;
+            digits.parse().ok().filter(|it| (1..=max).contains(it))
         };
-        let parse_part = |text: &str, max| {
-            text.parse()
-                .ok()
-                .filter(|it| text.len() == 2 && (1..=max).contains(it))
+        let (month, day) = (parse_part(0, 12)?, parse_part(3, 31)?);
+        let has_longer_day = remainder[6..].starts_with(|it: char| it.is_ascii_digit());
+        let year = match year.parse::<i16>().ok()? {
+            year @ 0.. if year_length <= 2 => year + 2000,
+            year => year,
         };
-        let (day, month) = (parse_part(day, 31)?, parse_part(month, 12)?);
-        let year = year.parse::<i16>().ok()? + if year.len() == 2 { 2000 } else { 0 };
-        Some(year < 1 || jiff::civil::Date::new(year, month, day).is_err())
+        Some(!has_longer_day && (year < 1 || jiff::civil::Date::new(year, month, day).is_err()))
     };
     has_leap_second || is_impossible() == Some(true)
 }
 
 #[test]
 fn only_dates_that_break_pyogrio_are_impossible() {
-    let impossible = "2024-02-30|2023/02/29| 2024-04-31 10:00|24-02-30|0000-01-01|-002024-01-01T00:00:00Z|12024-01-01|2016-12-31T23:59:60Z|23:59:60";
-    let others =
-        "2024-02-29|00-02-29|2024-13-01|1987-06-00|2024-2-30|2024-02-30 am|31-12-2024|10:60|-4|";
+    let impossible = "2024-02-30|2023/02/29| 2024-04-31 10:00|24-02-30|0000-01-01|-002024-01-01T00:00:00Z|12024-01-01|2016-12-31T23:59:60Z|23:59:60|2023-02-30Z|-1-01-01|10:00:59.9999";
+    let others = "2024-02-29|00-02-29|2024-13-01|1987-06-00|2024-2-30|2024-02-30 am|31-12-2024|30-02-3024|10:00:59|10:00:59Z|10:60|-4|";
     for (texts, expected) in [(impossible, true), (others, false)] {
         for text in texts.split('|') {
             assert_eq!(
