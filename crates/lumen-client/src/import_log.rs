@@ -39,6 +39,9 @@ pub struct PublicationPlan {
     /// Null for a backup, and for stdin without `--dataset`.
     #[serde(default)]
     pub dataset: Option<String>,
+    /// The value of `--source`, given or reused. Null also for an import of an earlier release.
+    #[serde(default)]
+    pub source: Option<String>,
     /// Identifies the import's records on the peer's disk. Null for a backup.
     #[serde(default)]
     pub record_tag: Option<u32>,

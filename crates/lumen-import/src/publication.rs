@@ -227,8 +227,8 @@ async fn publish_rows(
     let now = read_network_time(client).await?;
     let signer = block_in_place(|| RowSigner::start(comparison, &plan, key.clone(), now))?;
     start_phase(progress, "Saving", report.new_count as u64);
-    let name = (comparison.settings.dataset.as_ref()).map(|dataset| dataset.name.clone());
-    (recorder.start_publication(file, report, name, Some(signer.import_tag))).await?;
+    let settings = Some(comparison.settings);
+    (recorder.start_publication(file, report, settings, Some(signer.import_tag))).await?;
     let signer = Arc::new(Mutex::new(signer));
     let task_signer = signer.clone();
     let batches = iter_batches(BufReader::new(file.entries.try_clone()?))
@@ -251,7 +251,7 @@ async fn publish_rows(
     Ok((summary, report))
 }
 
-/// Removes and returns the withdrawals whose new version may not be saved. A retraction is final and
+/// Removes and returns the withdrawals of saved records whose new version may not be saved. A retraction is final and
 /// spreads at once, so the loss of this peer would otherwise leave neither version of the row.
 /// `withdrawals` has the order of those in `plan`.
 async fn defer_withdrawals(
@@ -259,10 +259,15 @@ async fn defer_withdrawals(
     plan: &ImportPlan,
     withdrawals: &mut Vec<Withdrawal>,
 ) -> anyhow::Result<Vec<Withdrawal>> {
-    let is_private = |(row, index): &(PublishedRow, Option<usize>)| {
-        index.is_none() && row.dropped_index.is_some()
+    if plan.withdrawals.is_empty() {
+        return Ok(Vec::new());
+    }
+    // The loss of this peer can take an unsaved record too, and a deferral would let the outbox publish it.
+    let unsaved_ids = list_write_ids(submitter.client, PENDING_WRITES).await?;
+    let is_urgent = |(row, index): &(PublishedRow, Option<usize>)| {
+        index.is_none() && row.dropped_index.is_some() || unsaved_ids.contains(&row.get_id())
     };
-    if plan.withdrawals.iter().all(is_private) {
+    if plan.withdrawals.iter().all(is_urgent) {
         return Ok(Vec::new());
     }
     // The rows that an interrupted `--replace` has published.
@@ -277,13 +282,12 @@ async fn defer_withdrawals(
     let successor_ids = IdSet::from_iter(successors.map(|id| id.prefix()));
     let has_unpaired_row = !pending_ids.is_subset(&successor_ids);
     let mut planned = plan.withdrawals.iter();
-    let is_deferred = |(_, retraction): &mut Withdrawal| {
-        let is_private = planned.next().is_some_and(is_private);
-        match retraction.successor.map(|id| id.prefix()) {
+    let is_deferred =
+        |(_, retraction): &mut Withdrawal| match retraction.successor.map(|id| id.prefix()) {
+            _ if planned.next().is_some_and(is_urgent) => false,
             Some(id) => pending_ids.contains(&id) || refused_ids.contains(&id),
-            None => has_unpaired_row && !is_private,
-        }
-    };
+            None => has_unpaired_row,
+        };
     Ok(withdrawals.extract_if(.., is_deferred).collect())
 }
 

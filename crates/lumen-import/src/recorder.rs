@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::datasets::Settings;
 use crate::files::hash_content;
 use crate::{ImportOptions, ImportReport, ValidatedFile};
 use lumen_client::import_log::{
@@ -83,7 +84,7 @@ impl ImportRecorder {
         &self,
         file: &ValidatedFile,
         report: ImportReport,
-        dataset: Option<String>,
+        settings: Option<&Settings>,
         record_tag: Option<u32>,
     ) -> anyhow::Result<()> {
         let mut extended_ids = Vec::new();
@@ -102,7 +103,8 @@ impl ImportRecorder {
             rows_digest: block_in_place(|| hash_rows(&file.entries, row_count))?,
             new_count: report.new_count as u64,
             duplicate_count: report.duplicate_count as u64,
-            dataset,
+            dataset: settings.and_then(|it| Some(it.dataset.as_ref()?.name.clone())),
+            source: settings.and_then(|it| it.options.source.clone()),
             record_tag,
         };
         let result = self.report_plan(plan, extended_ids).await;

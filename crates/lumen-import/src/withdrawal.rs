@@ -191,6 +191,7 @@ fn create_log_plan(report: &WithdrawalReport) -> PublicationPlan {
         new_count: report.withdrawn_count as u64,
         duplicate_count: report.repeated_count as u64,
         dataset: None,
+        source: None,
         record_tag: None,
     }
 }

@@ -305,6 +305,9 @@ function createPreview(preview) {
   } else if (imports.some((entry) => entry.state === "unfinished" && !entry.is_withdrawal && mayBeSameFile(entry, preview))) {
     // An import can stop after its last row is stored. Repeating it publishes nothing, and records that.
     elements.push(createButton({ class: "primary" }, "Record this file as fully imported", publish));
+  } else if (summary.dataset) {
+    // Only an import stores the options, the omitted rows and the records that equal a row.
+    elements.push(createButton({ class: "primary" }, "Remember this file and its options", publish));
   }
   return elements;
 }

@@ -761,3 +761,38 @@ fn restored_data_directory_asks_about_the_last_rows_of_a_later_import() -> Resul
     peer.assert_question("a.csv --skip-equal-rows", TABLE, "withheld 1 row (line 5)");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_short_key_identifies_no_withheld_row_beside_an_edited_public_one() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "occurrenceID,species,sensitive\nA-16,Heron,\nA-17,Eagle,yes\n";
+    peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+    peer.assert_question(
+        "b.csv",
+        "occurrenceID,species\nA-16,Ardea\nA-17,Aquila\n",
+        "withheld",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the row is public")]
+fn known_issue_edited_private_row_with_a_short_public_key_is_reported_as_dropped() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("a.csv", "occurrenceID,species\n17,Eagle\n", [1, 0]);
+    let table = "occurrenceID,species,sensitive\n17,Aquila,yes\n18,Coot,\n";
+    let notes = peer.assert_counts("b.csv --dataset b --private-rows drop", table, [1, 0]);
+    assert!(!notes.contains("Dropped: 1"), "the row is public");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_stdin_with_a_new_source_publishes_a_withheld_row_on_a_second_computer() {
+    let (_, mut peer) = create_peers().unwrap().swap_remove(0);
+    peer.restore_key().unwrap();
+    lumen_client::data_directory::mark_author_key_imported(peer.directory.path()).unwrap();
+    let stream = tempfile::tempfile().unwrap();
+    let path = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&stream));
+    peer.assert_question(&format!("{path} --source laptop"), TABLE, "withheld");
+}

@@ -259,13 +259,12 @@ impl TargetSearch<'_> {
                 "Possibly public: {records} of the dataset that the network does not list with this peer's key. Withdraw them on the computer that published them."
             ));
         }
-        if !self.remaining_ids.is_empty()
-            && status.store.unreadable_bytes > 0
-            && (status.lost_write_count > 0
-                || status.has_uncounted_loss
-                || status.store.missing_pending_record_count > 0)
-        {
-            omissions.push("Pending records cannot be read from the disk, and are published if it becomes readable. Repair it, and repeat the withdrawal.".into());
+        // A lost write can be in a log file that is only absent.
+        let may_return = status.lost_write_count > 0
+            || status.has_uncounted_loss
+            || status.store.unreadable_bytes > 0 && status.store.missing_pending_record_count > 0;
+        if may_return && !self.remaining_ids.is_empty() {
+            omissions.push("Pending records cannot be read from the disk, and are published if their log file becomes readable or returns. Repeat the withdrawal after that, or after `lumen status --dismiss-lost-writes` if the file is destroyed.".into());
         }
         if damaged_entry_count > 0 {
             omissions.extend(self.describe_unlogged_records().await?);

@@ -189,7 +189,10 @@ impl ImportEntries {
                 false => (
                     "unfinished_import",
                     format!("import of {:?}", entry.source.file_name),
-                    "Import the same file again with the same options, which publishes only the remaining rows",
+                    match entry.source.options.contains_key("replace") {
+                        true => "The records that it replaces can stay public until you import the same file again with the same options",
+                        false => "Import the same file again with the same options, which publishes only the remaining rows",
+                    },
                 ),
             };
             Problem {
@@ -249,13 +252,22 @@ fn is_repeated_by(entry: &ImportEntry, successor: &ImportEntry) -> bool {
                 >= plan.duplicate_count + entry.progress.published_count
                 && next_plan.duplicate_count + next_plan.new_count
                     >= plan.duplicate_count + plan.new_count;
-            plan.rows_digest == next_plan.rows_digest || is_same_dataset && has_all_rows
+            plan.rows_digest == next_plan.rows_digest
+                || is_same_dataset
+                    && find_source_name(entry) == find_source_name(successor)
+                    && has_all_rows
         }
         _ => {
             entry.state == ImportState::Unfinished
                 && is_source_included(&entry.source, &successor.source)
         }
     }
+}
+
+/// The `--source` of a published import. An earlier release has logged only a given one.
+fn find_source_name(entry: &ImportEntry) -> Option<&str> {
+    let name = entry.progress.plan.as_ref()?.source.as_deref();
+    name.or_else(|| entry.source.options.get("source")?.as_str())
 }
 
 /// Whether `successor` reads the same file as `source`, and every table that `source` selects.
@@ -299,6 +311,7 @@ mod tests {
             new_count: 3000,
             duplicate_count: 5,
             dataset: None,
+            source: None,
             record_tag: None,
         });
         let progress = ImportProgress {

@@ -195,3 +195,21 @@ def test_skipped_lines_outlast_a_change_of_the_line_range(page, result, tmp_path
     page.get_by_label(label).fill(value)
     expect(preview_file(page)).to_contain_text("Pica")
     expect(result).not_to_contain_text("Otis")
+
+
+def test_import_without_new_rows_remembers_a_skipped_row(page, result, tmp_path):
+    rows = "species,count\nRallus,1\nCrex,2\n"
+    prepare_publication(page, write_file(tmp_path / "1" / "rails.csv", rows))
+    get_publish_button(page).click()
+    expect(result).to_contain_text("saved")
+
+    rows += "Porzana,4\n"
+    choose_file(page, write_file(tmp_path / "2" / "rails.csv", rows))
+    page.get_by_text("More options").click()
+    page.get_by_label("Skip lines").fill("4")
+    preview_file(page)
+    press_button(result, "Remember this file")
+    expect(result.locator("#import-outcome")).to_be_visible()
+
+    choose_file(page, write_file(tmp_path / "3" / "rails.csv", rows + "Fulica,9\n"))
+    expect(preview_file(page)).to_contain_text("1 new, 2 already published")

@@ -241,3 +241,71 @@ async fn withdrawal_waits_for_the_pending_retractions_that_it_has_not_signed() -
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn offline_replacement_keeps_an_unsaved_record_from_being_published() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.run_command(0, "pause");
+    let edited =
+        (TABLE.replace("Heron", "Egret")).replace("Coot,2024-05-03,3,", "Moorhen,2024-06-04,17,");
+    for table in [TABLE, &edited] {
+        assert_failure(
+            &mut importer.build_import("a.csv --replace", table),
+            4,
+            "pending",
+        );
+    }
+    importer.run_command(0, "resume");
+    importer.wait_until_saved(0).await?;
+    importer.assert_species(&["Egret", "Moorhen", "Ophrys", "Swan"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_its_own_source_continues_an_unfinished_replacement() -> Result<()> {
+    let importer = Importer::start().await?;
+    for source in ["tuesday", "monday"] {
+        importer.assert_new_count(&format!("a.csv --source {source}"), TABLE, 4);
+    }
+    let edited = TABLE.replace("Heron", "Egret");
+    importer.run_command(0, "pause");
+    assert_failure(
+        &mut importer.build_import("a.csv --replace", &edited),
+        4,
+        "Still public",
+    );
+    importer.run_command(0, "resume");
+    importer.wait_until_saved(0).await?;
+    importer.assert_new_count("a.csv --replace --source tuesday", TABLE, 0);
+    assert!(importer.list_problem_codes().contains("unfinished_import"));
+    let extended = format!("{edited}Wren,2024-05-05,5,\n");
+    importer.assert_new_count("a.csv --replace --source monday", &extended, 1);
+    assert!(!importer.list_problem_codes().contains("unfinished_import"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn dataset_is_not_reported_as_withdrawn_while_its_pending_records_can_return() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.run_command(0, "pause");
+    assert_failure(&mut importer.build_import("a.csv", TABLE), 4, "pending");
+    importer.cluster.peers[0].terminate().await?;
+    for entry in std::fs::read_dir(importer.cluster.get_data_directory(0))? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("records-") {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    importer.cluster.peers[0].restart().await?;
+    importer.run_command(0, "resume");
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    importer.assert_exit(
+        0,
+        "withdraw --dataset a",
+        1,
+        "Pending records cannot be read",
+    );
+    importer.run_command(0, "status --dismiss-lost-writes");
+    importer.run_command(0, "withdraw --dataset a");
+    Ok(())
+}
