@@ -1,12 +1,23 @@
-# Heavy packet loss empties the retry budget
+# Heavy packet loss emptied the retry budget
 
-**Open,** and caused by [the retry budget](../admission-by-backlog.md). **Found by** the tester of the network, a model, and repeated by the last tester at 60e6799f.
+Caused by [the retry budget](../admission-by-backlog.md). **Found by** the tester of the network, a model, and repeated by the last tester at 60e6799f.
 
-**Symptom.** At 40% loss in each direction, 12 of 32 misses were `unavailable`, and 1 of 31 writes was pending after 30 s (real processes). At 46f1603d, none of 113 and 67 failed. At 25% nothing fails.
+**Symptom.** At 40% loss in each direction, 12 of 32 misses were `unavailable`, and 1 of 31 writes was pending after 30 s (real processes). At 25% nothing failed.
 
-**Cause.** A response earns one token. An exchange needs two packets, so above 29% loss it takes more than one retransmission on average, and the budget runs out although no peer has a backlog.
+**Cause.** A response earned one token. An exchange needs two packets, so above 29% loss it takes more than one retransmission on average, and the budget ran out although no peer had a backlog.
+The backoff and the rule for silent peers also took 4 unanswered transmissions for a failure, which at that loss happens to every sixth exchange.
 
-**Tried.** With 10 tokens per response, the test below has 1 failure in 100 reads instead of 16 (simulation). That is not applied: it also gives ten times the retries in an overload, and no collapse was run with it.
-A response should probably earn more only while no overload is recorded.
+**Fix.** A retransmission that an idle peer answers is evidence of loss, which neither an overload nor a partition gives. It earns 3 tokens, and raises the mean number of transmissions per response.
+That mean, up to 4, divides the backoff and multiplies the transmissions after which a peer counts as silent. Neither applies in an overload.
 
-**Test.** `known_issue_heavy_packet_loss_empties_the_retry_budget`.
+| Simulation: 12 seeds, 10 peers, 40% loss | Failed misses of 1,200 | Mean time of a miss |
+|---|--:|--:|
+| Before | 200 | 2.3 s |
+| 4 tokens per repaired loss | 32 | 1.5 s |
+| The same, with the scaled backoff; 2 and 8 tokens gave equal results | 2 | 1.3 s |
+
+More tokens alone left failures, because false suspicions shrank configurations to 4 voters. Heartbeats and probes now get more transmissions within their timeouts too. The last 2 failures were not traced.
+
+**Cost.** On a lossy link, a dead peer gets up to 4 times the retransmissions, within the budget.
+
+**Tests.** `heavy_packet_loss_does_not_empty_the_retry_budget` and `repaired_losses_earn_retries_except_in_an_overload`.

@@ -13,6 +13,14 @@ Real, with a first form of the fix: beside 2 and 3 slow peers of 12, 852 and 789
 
 **Cost.** An overload of a minority is noticed a second later. The target for requests fell from 80 to 65 ms to make up for that, and a simulated tenfold overload saves 961 writes instead of 1,089.
 
-**Still open** (real, one run each, 3 slow peers). Single writes are as before the change: 370 saved and none refused. But an own request that is slow for another reason makes the minority count.
-Of 95 concurrent batches of 200 records, 7 were refused, and so were 2 of 91 writes from a home with 25% loss (`known_issue_one_slow_batch_beside_a_slow_minority_refuses_the_next`).
-A slow home with 20% loss no longer gets `unavailable`, but its misses still take up to 18 s instead of 2. That is untraced.
+## A slow request made the minority count
+
+**Symptom** (real, 3 slow peers). Of 95 concurrent batches of 200 records, 7 were refused, and so were 2 of 91 writes from a home with 25% loss.
+
+**Cause.** An own request that was slow for another reason made the minority count, and the controller remembered that as an overload for up to 10 s.
+
+**Fix.** Only the backlog that the median bounds is remembered. That of a minority still paces concurrent requests, and refuses those behind a full queue. One request at a time always starts.
+
+**Cost.** If a quorum does need the slow minority, each author keeps one request running, and up to 2 unsaved records. The simulated overloads end as before: a tenfold one saves 982 writes instead of 961.
+
+**Tests.** `one_slow_batch_beside_a_slow_minority_does_not_refuse_the_next` and `slow_writes_beside_a_slow_minority_are_not_refused`.

@@ -132,17 +132,18 @@ impl<'a> OutgoingRequest<'a> {
     fn send_fragments(&self, mut attempt: u32) {
         let is_retransmission = attempt > 0 && self.deadline.is_some();
         let (load, peer_id) = (&self.network.load, self.key.remote_id);
+        let loss_factor = load.get_loss_factor();
         // A user may be waiting for the very peer of a round.
         if self.deadline.is_some() && self.delivery.allows_stream() {
             let mut silences = self.network.exchanges.silences.lock();
-            match silences.admit_transmission(peer_id, attempt) {
+            match silences.admit_transmission(peer_id, attempt, loss_factor) {
                 Some(admitted_attempt) => attempt = admitted_attempt,
                 None => return,
             }
         }
         let class = match self.delivery {
             Delivery::Redundant => RetryClass::Background,
-            _ if attempt > MAX_FOREGROUND_ATTEMPT => RetryClass::Background,
+            _ if attempt > MAX_FOREGROUND_ATTEMPT * loss_factor => RetryClass::Background,
             _ => RetryClass::Foreground,
         };
         if is_retransmission && !load.try_retry_peer(class, &peer_id) {
@@ -187,7 +188,7 @@ impl<'a> OutgoingRequest<'a> {
             (self.network).compute_retransmission_delay(&peer_id, min_delay, retransmission_count)
         };
         let mut timer = pin!(sleep(compute_delay(0)));
-        let mut retransmission_count = 0;
+        let (mut retransmission_count, mut reply_count) = (0_u32, 0);
         let (mut reassembly, mut response_token) = (Reassembly::default(), None);
         loop {
             let (reply, byte_count) = tokio::select! {
@@ -218,12 +219,16 @@ impl<'a> OutgoingRequest<'a> {
             }
             let (token, fragment) = match reply {
                 ExchangeReply::Response { token, fragment } => (token, fragment),
-                ExchangeReply::Pending | ExchangeReply::Busy => continue,
+                ExchangeReply::Pending | ExchangeReply::Busy => {
+                    reply_count += 1;
+                    continue;
+                }
                 ExchangeReply::Closed => return Err(NetError::Closed),
                 ExchangeReply::StreamRequired => return Ok(None),
             };
             if response_token.is_none() {
-                self.network.load.add_response();
+                let timeout_count = retransmission_count.saturating_sub(reply_count);
+                self.network.load.add_response(&peer_id, timeout_count);
                 retransmission_count = 0;
                 timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
@@ -267,7 +272,8 @@ impl NetworkState {
         retransmission_count: u32,
     ) -> Duration {
         let round_trip_time = self.exchanges.senders.lock().get_round_trip_time(peer_id);
-        let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
+        let failure_count = retransmission_count / self.load.get_loss_factor();
+        let backoff = min_delay * failure_count.clamp(1, MAX_BACKOFF_FACTOR);
         backoff.max(2 * round_trip_time)
             + 2 * self.get_queuing_delay()
             + self.load.get_receive_delay()

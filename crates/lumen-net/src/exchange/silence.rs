@@ -24,8 +24,14 @@ pub(super) struct Silences(BTreeMap<PeerId, Silence>);
 
 impl Silences {
     /// Returns the attempt whose routes transmission `attempt` of a request takes, or `None` to omit it.
-    /// The transmissions to a silent peer take its routes in turn.
-    pub fn admit_transmission(&mut self, peer_id: PeerId, attempt: u32) -> Option<u32> {
+    /// The transmissions to a silent peer take its routes in turn. `loss_factor` multiplies
+    /// [`MIN_UNANSWERED_COUNT`].
+    pub fn admit_transmission(
+        &mut self,
+        peer_id: PeerId,
+        attempt: u32,
+        loss_factor: u32,
+    ) -> Option<u32> {
         let now = Instant::now();
         let silence = self.0.entry(peer_id).or_insert(Silence {
             started_at: now,
@@ -33,8 +39,8 @@ impl Silences {
             transmission_count: 0,
         });
         let count = silence.transmission_count;
-        let is_silent =
-            count >= MIN_UNANSWERED_COUNT && now - silence.started_at >= SILENT_INTERVAL;
+        let is_silent = count >= MIN_UNANSWERED_COUNT * loss_factor
+            && now - silence.started_at >= SILENT_INTERVAL;
         if is_silent && attempt > 0 && now - silence.sent_at < SILENT_INTERVAL {
             return None;
         }
@@ -55,11 +61,14 @@ impl Silences {
 async fn requests_to_a_silent_peer_share_one_retransmission_per_interval() {
     let (mut silences, peer_id) = (Silences::default(), PeerId([1; 32]));
     for attempt in 0..MIN_UNANSWERED_COUNT + 1 {
-        assert_eq!(silences.admit_transmission(peer_id, attempt), Some(attempt));
+        assert_eq!(
+            silences.admit_transmission(peer_id, attempt, 1),
+            Some(attempt)
+        );
     }
     tokio::time::advance(SILENT_INTERVAL).await;
-    let attempts = [1, 1, 0].map(|attempt| silences.admit_transmission(peer_id, attempt));
+    let attempts = [1, 1, 0].map(|attempt| silences.admit_transmission(peer_id, attempt, 1));
     assert_eq!(attempts, [Some(5), None, Some(6)]);
     silences.record_arrival(&peer_id);
-    assert_eq!(silences.admit_transmission(peer_id, 1), Some(1));
+    assert_eq!(silences.admit_transmission(peer_id, 1, 1), Some(1));
 }

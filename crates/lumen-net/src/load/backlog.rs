@@ -105,9 +105,9 @@ impl Backlogs {
         self.summarize_reports(now, were_writes_slow || is_stalled)
     }
 
-    /// Whether the ring is overloaded by the reports alone. Packet loss also makes own writes slow.
-    pub fn has_broad_overload(&self, now: Instant) -> bool {
-        self.summarize_reports(now, false) > MAX_NORMAL_BACKLOG
+    /// The backlog of the ring by the reports alone. Packet loss and large batches also make own writes slow.
+    pub fn get_broad_backlog(&self, now: Instant) -> Duration {
+        self.summarize_reports(now, false)
     }
 
     /// The backlog of the busiest contacts, because a mean would miss an overload of the public peers.
@@ -172,7 +172,11 @@ mod tests {
         }
         backlogs.start_request(now);
         assert!(backlogs.get_ring_backlog(now + MIN_STALL_DURATION) > MAX_NORMAL_BACKLOG);
-        assert!(!backlogs.has_broad_overload(now + MIN_STALL_DURATION));
+        assert!(
+            backlogs
+                .get_broad_backlog(now + MIN_STALL_DURATION)
+                .is_zero()
+        );
     }
 
     #[test]

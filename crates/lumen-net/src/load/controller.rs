@@ -57,7 +57,8 @@ const MIN_SAVE_RATE: f64 = 3.0;
 const TIMER_DELAY_COUNT: usize = 5;
 /// Timeouts and pauses are multiples of the queuing delay, and would otherwise last for minutes.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(400);
-/// A round trip waits for the processor at both ends, and for several turns of a process with a backlog.
+/// If the contacts report backlogs too, a round trip waits for the processor at both ends, and for several
+/// turns of each process. Otherwise it waits only for this one.
 const TIMER_DELAY_FACTOR: u32 = 10;
 
 /// The kinds of work that the controller paces, highest first. Heartbeats, reads and the requests of
@@ -139,7 +140,8 @@ pub(super) struct LoadController {
     saved_record_count: f64,
     /// The end and the cost of the latest request, if it ended in time.
     timely_request: Option<(Instant, usize)>,
-    /// When a backlog last slowed requests down.
+    /// When a backlog of most contacts last slowed requests down. That of a minority paces concurrent
+    /// requests too, but refuses only those behind a full queue, because a quorum can omit it.
     slowed_at: Option<Instant>,
 }
 
@@ -163,7 +165,8 @@ impl LoadController {
         }
     }
 
-    pub fn advance_time(&mut self, now: Instant, ring_backlog: Duration) {
+    /// `broad_backlog` is `ring_backlog` without a slow minority.
+    pub fn advance_time(&mut self, now: Instant, ring_backlog: Duration, broad_backlog: Duration) {
         let seconds = (now - std::mem::replace(&mut self.now, now)).as_secs_f64();
         let decay = (-seconds / DECAY_SECONDS).exp();
         self.ring_backlog = ring_backlog;
@@ -176,7 +179,7 @@ impl LoadController {
             self.listing_peak_seconds = self.listing_peak_seconds.max(delay_seconds);
         }
         self.saved_record_count *= decay;
-        if self.get_speed(Priority::Request) < 1.0 {
+        if broad_backlog.as_secs_f64() > Priority::Request.get_target_seconds() {
             self.slowed_at = Some(now);
         }
         for priority in Priority::ALL {
@@ -224,7 +227,11 @@ impl LoadController {
         let timer_delay = *timer_delays.select_nth_unstable(TIMER_DELAY_COUNT / 2).1;
         let mut delay = (self.round_trips).get_queuing_delay(self.now, ESTIMATE_LIFETIME);
         if timer_delay >= MIN_SHORTAGE_DELAY {
-            delay = delay.max(TIMER_DELAY_FACTOR * timer_delay.min(MAX_TIMER_DELAY));
+            let factor = match self.was_slowed_within(SHEDDING_DURATION) {
+                true => TIMER_DELAY_FACTOR,
+                false => 1,
+            };
+            delay = delay.max(factor * timer_delay.min(MAX_TIMER_DELAY));
         }
         if self.is_overloaded() {
             delay = delay.max(self.ring_backlog);

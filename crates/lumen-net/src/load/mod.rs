@@ -82,16 +82,26 @@ impl Load {
         self.backlogs.lock().is_peer_busy(Instant::now(), peer_id)
     }
 
-    /// Reports that a request has got its response.
-    pub fn add_response(&self) {
-        self.retry_budget.add_response(Instant::now());
+    /// Reports that `peer_id` has responded after `timeout_count` silent retransmission delays. Those
+    /// show packet loss, unless it is busy.
+    pub fn add_response(&self, peer_id: &PeerId, timeout_count: u32) {
+        let loss_count = match timeout_count > 0 && self.is_peer_busy(peer_id) {
+            true => 0,
+            false => timeout_count,
+        };
+        self.retry_budget.add_response(Instant::now(), loss_count);
+    }
+
+    /// See [`RetryBudget::get_loss_factor`].
+    pub(crate) fn get_loss_factor(&self) -> u32 {
+        self.retry_budget.get_loss_factor(Instant::now())
     }
 
     /// Reports the `backlog` that a datagram of `peer_id` has stated.
     pub fn add_peer_backlog(&self, peer_id: PeerId, backlog: Duration) {
         let (backlogs, now) = (&mut *self.backlogs.lock(), Instant::now());
         backlogs.add_report(now, peer_id, backlog);
-        if backlog > MAX_NORMAL_BACKLOG && backlogs.has_broad_overload(now) {
+        if backlog > MAX_NORMAL_BACKLOG && backlogs.get_broad_backlog(now) > MAX_NORMAL_BACKLOG {
             self.retry_budget.record_overload(now);
         }
     }
@@ -212,7 +222,12 @@ impl Load {
     fn lock_controller(&self) -> MutexGuard<'_, LoadController> {
         let mut controller = self.controller.lock();
         let now = Instant::now();
-        controller.advance_time(now, self.backlogs.lock().get_ring_backlog(now));
+        let backlogs = self.backlogs.lock();
+        controller.advance_time(
+            now,
+            backlogs.get_ring_backlog(now),
+            backlogs.get_broad_backlog(now),
+        );
         controller
     }
 }

@@ -1,7 +1,8 @@
 //! Bounds all retries of a peer by its successes. No I/O.
 //!
 //! A retry is any request that a failure or a silence causes. Without a bound, an overload causes
-//! failures, and their retries sustain the overload.
+//! failures, and their retries sustain the overload. A retransmission that an idle peer answers has
+//! repaired a loss instead, and earns further ones.
 
 use std::time::Duration;
 
@@ -12,8 +13,14 @@ use tokio::time::Instant;
 const MAX_TOKEN_COUNT: f64 = 100.0;
 /// Lets a peer without any response retry.
 const TOKENS_PER_SECOND: f64 = 2.0;
-/// Enough for a path that loses every second exchange.
 const TOKENS_PER_RESPONSE: f64 = 1.0;
+/// What a response earns for each retransmission that has preceded it, outside an overload. It also pays for
+/// the requests that the same packet loss has hedged and then canceled.
+const TOKENS_PER_REPAIRED_LOSS: f64 = 3.0;
+/// The weight of one response in the mean number of lost transmissions.
+const LOSS_SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
+/// The transmissions per response on a path that loses half of the packets in each direction.
+const MAX_LOSS_FACTOR: u32 = 4;
 /// The tokens that one retry takes in an overload. Retries repair a loss, but add to a backlog.
 const OVERLOAD_COST: f64 = 5.0;
 /// An overload counts for this long after its latest sign.
@@ -35,6 +42,8 @@ struct TokenBucket {
     overloaded_until: Instant,
     /// The own backlog makes no retry dearer, because the retry adds to the backlog of its receiver.
     backlogged_until: Instant,
+    /// The lost transmissions per recent response.
+    mean_loss_count: f64,
 }
 
 impl TokenBucket {
@@ -57,6 +66,7 @@ impl RetryBudget {
             updated_at: now,
             overloaded_until: now,
             backlogged_until: now,
+            mean_loss_count: 0.0,
         }))
     }
 
@@ -86,8 +96,26 @@ impl RetryBudget {
         now < bucket.overloaded_until.max(bucket.backlogged_until)
     }
 
-    pub(super) fn add_response(&self, now: Instant) {
-        self.0.lock().add_tokens(now, TOKENS_PER_RESPONSE);
+    /// Adds a response to a request of which `loss_count` earlier transmissions got no reply.
+    pub(super) fn add_response(&self, now: Instant, loss_count: u32) {
+        let bucket = &mut *self.0.lock();
+        let loss_count = match now < bucket.overloaded_until {
+            true => 0.0,
+            false => f64::from(loss_count),
+        };
+        bucket.mean_loss_count += LOSS_SAMPLE_WEIGHT * (loss_count - bucket.mean_loss_count);
+        let token_count = TOKENS_PER_RESPONSE + TOKENS_PER_REPAIRED_LOSS * loss_count;
+        bucket.add_tokens(now, token_count);
+    }
+
+    /// The transmissions that a response has recently needed, so that this many unanswered ones count
+    /// as one failure. It is 1 in an overload.
+    pub(crate) fn get_loss_factor(&self, now: Instant) -> u32 {
+        let bucket = self.0.lock();
+        match now < bucket.overloaded_until {
+            true => 1,
+            false => MAX_LOSS_FACTOR.min(1 + bucket.mean_loss_count.round() as u32),
+        }
     }
 
     pub(super) fn record_own_backlog(&self, now: Instant) {
@@ -154,12 +182,28 @@ mod tests {
             let budget = RetryBudget::new(now);
             count_retries(&budget, now, RetryClass::Foreground);
             now += Duration::from_secs(5);
-            (0..20).for_each(|_| budget.add_response(now));
+            (0..20).for_each(|_| budget.add_response(now, 0));
             if is_overloaded {
                 budget.record_overload(now);
             }
             let retry_count = count_retries(&budget, now, RetryClass::Foreground);
             assert_eq!(retry_count, expected_count);
+        }
+    }
+
+    #[test]
+    fn repaired_losses_earn_retries_except_in_an_overload() {
+        for (is_overloaded, expected) in [(false, (100, 3)), (true, (6, 1))] {
+            let now = Instant::now();
+            let budget = RetryBudget::new(now);
+            count_retries(&budget, now, RetryClass::Foreground);
+            if is_overloaded {
+                budget.record_overload(now);
+            }
+            (0..30).for_each(|_| budget.add_response(now, 2));
+            let retry_count = count_retries(&budget, now, RetryClass::Foreground);
+            let loss_factor = budget.get_loss_factor(now + OVERLOAD_DURATION);
+            assert_eq!((retry_count, loss_factor), expected);
         }
     }
 

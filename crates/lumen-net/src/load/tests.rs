@@ -69,8 +69,7 @@ async fn own_backlog_refuses_no_batch_and_no_retry() {
 
 /// One batch waits for a slow holder, although the other peers are a quorum.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the second batch is refused")]
-async fn known_issue_one_slow_batch_beside_a_slow_minority_refuses_the_next() {
+async fn one_slow_batch_beside_a_slow_minority_does_not_refuse_the_next() {
     let load = Arc::<Load>::default();
     let report_backlogs = async {
         for _ in 0..10 {
@@ -88,4 +87,18 @@ async fn known_issue_one_slow_batch_beside_a_slow_minority_refuses_the_next() {
     let second_batch = load.admit_request(200, MAX_WAIT, || 0);
     let ((), (), admission) = tokio::join!(report_backlogs, first_batch, second_batch);
     assert!(admission.is_ok(), "the second batch is refused");
+}
+
+/// Packet loss makes each write slow.
+#[tokio::test(start_paused = true)]
+async fn slow_writes_beside_a_slow_minority_are_not_refused() {
+    let load = Arc::<Load>::default();
+    for _ in 0..20 {
+        for (number, backlog_ms) in (0..).zip([900, 900, 900, 0, 0, 0, 0, 0, 0]) {
+            load.add_peer_backlog(PeerId([number; 32]), Duration::from_millis(backlog_ms));
+        }
+        let permit = load.admit_request(1, Duration::ZERO, || 0).await;
+        assert!(matches!(permit, Ok(Some(_))));
+        sleep(Duration::from_secs(2)).await;
+    }
 }

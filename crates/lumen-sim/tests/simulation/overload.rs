@@ -203,8 +203,7 @@ fn packet_loss_and_slow_disks_of_holders_refuse_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "packet loss has failed reads")]
-fn known_issue_heavy_packet_loss_empties_the_retry_budget() {
+fn heavy_packet_loss_does_not_empty_the_retry_budget() {
     run_simulation(1, async |simulation| {
         let peers = simulation.add_peers(10).await;
         simulation.network().set_packet_faults(PacketFaults {

@@ -12,6 +12,7 @@ fn advance_step(controller: &mut LoadController, delay_ms: u64, backlog_ms: u64)
     controller.advance_time(
         controller.now + ROUND_TRIP,
         Duration::from_millis(backlog_ms),
+        Duration::from_millis(backlog_ms),
     );
 }
 
@@ -222,7 +223,7 @@ fn slow_service_is_a_delay_unless_the_bodies_are_large() {
 
 #[test]
 fn late_timers_are_a_queuing_delay_unless_they_are_few() {
-    let mut controller = LoadController::new(Instant::now());
+    let mut controller = create_controller(0, 100);
     for (delay_ms, expected_ms) in [
         (60_000, 0),
         (5, 0),
@@ -237,4 +238,11 @@ fn late_timers_are_a_queuing_delay_unless_they_are_few() {
         controller.add_timer_delay(Duration::from_millis(delay_ms));
         assert_eq!(controller.get_queuing_delay().as_millis(), expected_ms);
     }
+}
+
+#[test]
+fn late_timers_count_once_while_the_contacts_are_idle() {
+    let mut controller = create_controller(0, 0);
+    (0..TIMER_DELAY_COUNT).for_each(|_| controller.add_timer_delay(Duration::from_millis(300)));
+    assert_eq!(controller.get_queuing_delay().as_millis(), 300);
 }
