@@ -8,6 +8,7 @@ time, so its figures may be outdated. The [manual](../docs/architecture.md) desc
 | Decision | Entries |
 |---|---|
 | Voter quorums decide what is saved, absent and complete. Inferring that from views and clocks failed, and the price is that a minority no longer saves. | [voter-quorums](voter-quorums.md) |
+| The voters shrink to no fewer than 6, whose quorum is the 4 machines that a write needs. | [voter-minimum](voter-minimum.md) |
 | Regions are computed from a sorted index, and small differences are decoded from sketches. | [region-index](region-index.md), [discovery-sketches](discovery-sketches.md) |
 | A catch-up uses many sources, and asks its voters during the transfer. | [catch-up-scheduling](catch-up-scheduling.md), [overlapped-check](overlapped-check.md), [where-the-time-goes](where-the-time-goes.md) |
 | Records travel as columns, and are verified in SIMD lanes. | [batch-columns](batch-columns.md), [batch-verification](batch-verification.md) |

@@ -8,8 +8,7 @@
 
 The tester of that fix, a model, found two more faults:
 
-- With 4 other peers on its machine, the founder waited 30 s for successors that cannot exist. This is open (`known_issue_founder_waits_for_successors_on_its_own_machine`).
-  Counting machines instead of peers in the test for a stopping ring ended it, and passed every simulation. But on real processes the next tester, a model, lost quorums: two clean shutdowns among 4 machines of 2 peers, and a founder that did not wait for successors in a catch-up. That change is undone. The untried alternative skips the wait only if all staying peers share the founder's machine.
+- With 4 other peers on its machine, the founder waited 30 s for successors that cannot exist. Counting machines instead of peers in the test for a stopping ring ended it, and passed every simulation. But on real processes the next tester, a model, lost quorums: two clean shutdowns among 4 machines of 2 peers, and a founder that did not wait for successors in a catch-up. That change was undone. A peer now waits only if the staying machines could be a quorum of the next voters: 2 for a founder, and 3 of 4 (`founder_waits_for_no_successors_on_its_own_machine`).
 - `lumen cluster up` waited 10 minutes without advice for a sole voter that had restarted. With fewer than 3 machines it now exits with 4 and names `lumen recover`, as after a deleted directory.
 
 **Tests.** `founder_hands_its_vote_to_no_single_peer_at_a_shutdown` and `cluster_whose_sole_voter_has_restarted_keeps_running_for_a_recovery`.

@@ -25,6 +25,8 @@ pub use history::{Branch, HistoryMap, VoterHistory};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
 pub use migration::LedgerV1;
-pub use selection::{Candidate, Fitness, choose_voters, rate_seniority};
+pub use selection::{
+    Candidate, Fitness, MIN_VOTER_COUNT, RESILIENT_VOTER_COUNT, choose_voters, rate_seniority,
+};
 pub use tally::{BallotIndex, Rule, Tally};
 pub use voter_state::{OpenBallot, VoterState};

@@ -9,7 +9,10 @@ use crate::MAX_VOTER_COUNT;
 
 /// Unfit voters stay while fewer voters than this would remain. Three voters have no quorum once one is
 /// lost and another restarts.
-const MIN_VOTER_COUNT: usize = 4;
+pub const MIN_VOTER_COUNT: usize = 4;
+/// The fewest voters that keep a quorum if any two are lost and all others restart. Their quorum is the
+/// 4 machines that a write needs anyway.
+pub const RESILIENT_VOTER_COUNT: usize = 6;
 
 /// How well a peer can vote for an address, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,12 +47,20 @@ pub struct Candidate {
     pub is_complete: bool,
     /// How well it can vote.
     pub fitness: Fitness,
+    /// Whether it keeps the address although it is unfit, so that it may fill up [`RESILIENT_VOTER_COUNT`].
+    pub is_reserve: bool,
     /// When its process started.
     pub started_at: Timestamp,
     /// Whether it is reachable without NAT traversal.
     pub is_public: bool,
     /// Of the holders that want to withdraw from the address, those with the lowest values must stay.
     pub holder_rank: (bool, u32),
+}
+
+impl Candidate {
+    fn is_departing(&self) -> bool {
+        self.is_voter && matches!(self.fitness, Fitness::Stopping | Fitness::Offline)
+    }
 }
 
 /// The sort key by which peers fill a vacancy. Uptimes within the same quarter of an hour count as equal.
@@ -59,11 +70,10 @@ pub fn rate_seniority(started_at: Timestamp, is_public: bool, peer_id: PeerId) -
 
 /// Chooses the next voters. Those that qualify stay, and the longest uptime fills a vacancy.
 ///
-/// `candidates` has every current voter. The result has at most one peer per machine.
+/// `candidates` has every current voter. The result has at most one peer per machine. It has at least
+/// [`RESILIENT_VOTER_COUNT`] if the reserves suffice for that, and otherwise [`MIN_VOTER_COUNT`] or all machines.
 pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
-    let is_departing =
-        |it: &&Candidate| it.is_voter && matches!(it.fitness, Fitness::Stopping | Fitness::Offline);
-    let has_several_departures = candidates.iter().filter(is_departing).count() > 1;
+    let has_several_departures = candidates.iter().filter(|it| it.is_departing()).count() > 1;
     let get_rank = |candidate: &Candidate| match (candidate.is_voter, candidate.fitness) {
         (true, Fitness::Ready | Fitness::Pending) => Some(0),
         (false, Fitness::Ready) => Some(1),
@@ -112,6 +122,30 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
             _ => (get_rank(it), true, Default::default()),
         });
     }
-    ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
-    ranked
+    limit_voter_count(ranked, voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT))
+}
+
+/// The first `voter_count` of `ranked`, and the reserves that complete [`RESILIENT_VOTER_COUNT`].
+/// If there are too few, it adds none: a fifth voter would only enlarge the quorum after a restart.
+fn limit_voter_count(mut ranked: Vec<&Candidate>, voter_count: usize) -> Vec<&Candidate> {
+    let mut reserves = ranked.split_off(voter_count.min(ranked.len()));
+    let mut voters = ranked;
+    let staying_count = voters.iter().take_while(|it| !it.is_departing()).count();
+    // Full voters refuse writes, so the others must be a quorum without them.
+    let has_room = voters.iter().filter(|it| it.fitness != Fitness::Full);
+    let admits_full_voters = has_room.count().min(staying_count) > RESILIENT_VOTER_COUNT / 2;
+    reserves.retain(|it| {
+        it.is_reserve && (it.fitness != Fitness::Full || it.is_voter && admits_full_voters)
+    });
+    let lasting_count = (voters.iter()).filter(|it| it.is_reserve || !it.is_departing());
+    if lasting_count.count() + reserves.len() >= RESILIENT_VOTER_COUNT {
+        reserves.truncate(RESILIENT_VOTER_COUNT.saturating_sub(voters.len()));
+        voters.extend(reserves);
+    } else if staying_count == MIN_VOTER_COUNT - 1
+        && voters[staying_count..].iter().all(|it| it.is_departing())
+    {
+        // The staying voters then remain a quorum, also after a restart.
+        voters.truncate(MIN_VOTER_COUNT);
+    }
+    voters
 }

@@ -132,6 +132,9 @@ impl Simulation {
 
     /// Returns and clears the history.
     pub fn take_history(&self) -> Vec<Event> {
+        if self.state.lock().replication == NetworkChoice::DEFAULT_REPLICATION {
+            self.record_observation(Observation::DefaultReplicationUsed);
+        }
         std::mem::take(&mut self.history.lock())
     }
 

@@ -2,6 +2,8 @@
 
 #[path = "voters/after_recovery.rs"]
 mod after_recovery;
+#[path = "voters/fault_tolerance.rs"]
+mod fault_tolerance;
 #[path = "voters/repeated_recoveries.rs"]
 mod repeated_recoveries;
 
@@ -18,6 +20,11 @@ use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulatio
 use tokio::time::sleep;
 
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
+
+/// The seeds of a test that must pass with any. `LUMEN_SEED_COUNT` selects more.
+fn iter_seeds() -> impl Iterator<Item = u64> {
+    1..=std::env::var("LUMEN_SEED_COUNT").map_or(4, |count| count.parse().unwrap())
+}
 
 /// The merge of the online peers' histories.
 fn get_histories(simulation: &Simulation) -> HistoryMap {
@@ -232,6 +239,72 @@ fn peer_without_records_leaves_a_ring_without_a_successor() {
             // It tells the others of its install in the background.
             sleep(Duration::from_secs(1)).await;
             assert!(!list_voter_ids(&simulation).contains(&peers[1].peer_id()));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the voter waits for a quorum")]
+fn known_issue_peer_without_records_cannot_leave_without_a_quorum() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        sleep(SETTLING_DURATION).await;
+        peers[2..].iter().for_each(SimulatedPeer::kill);
+        let departure =
+            peers[1].call_peer(async |peer| peer.leave_network(SETTLING_DURATION).await);
+        assert_eq!(
+            departure.await,
+            Some(Default::default()),
+            "the voter waits for a quorum"
+        );
+    });
+}
+
+#[test]
+fn peers_without_records_leave_at_once() {
+    for (peer_count, leaving_count) in [(4, 2), (5, 3), (6, 4), (5, 4)] {
+        run_simulation(5, async |simulation| {
+            let peers = simulation.add_peers(peer_count).await;
+            sleep(SETTLING_DURATION).await;
+            let departures = peers[..leaving_count].iter().map(|peer| {
+                peer.call_peer(async |peer| peer.leave_network(Duration::from_secs(30)).await)
+            });
+            for progress in futures::future::join_all(departures).await {
+                assert_eq!(
+                    progress,
+                    Some(Default::default()),
+                    "{leaving_count} of {peer_count}"
+                );
+            }
+        });
+    }
+}
+
+/// The voter that proposes last is cut off between the spread and the install.
+#[test]
+fn voter_that_has_missed_an_install_learns_it_within_20_seconds() {
+    for seed in 1..=3 {
+        run_simulation(seed, async |simulation| {
+            start_ring(&simulation, 8).await;
+            let voter = list_voters(&simulation, 0).pop().unwrap();
+            let get_voter_count = |peer: &SimulatedPeer| peer.peer().get_status().min_voter_count;
+            let joiner = simulation.add_peer(simulation.allocate_machine()).await;
+            let has_proposal = || {
+                let histories = voter.peer().get_voter_histories();
+                (histories.iter()).any(|it| it.1.find_greatest_proposal().is_some())
+            };
+            while !has_proposal() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            (simulation.network()).partition_machines([voter.machine()], Direction::Both);
+            sleep(Duration::from_secs(8)).await;
+            simulation.network().heal_partitions();
+            sleep(Duration::from_secs(12)).await;
+            assert_eq!(
+                [&joiner, &voter].map(get_voter_count),
+                [9, 9],
+                "seed {seed}"
+            );
         });
     }
 }
@@ -459,7 +532,7 @@ fn voter_with_a_lost_or_damaged_state_file_votes_only_once_it_is_named_anew() {
     };
     for apply_fault in [remove_file, damage_both_copies] {
         run_simulation(14, async |simulation| {
-            let mut records = start_ring(&simulation, 7).await;
+            let mut records = start_ring(&simulation, 5).await;
             let peers = simulation.get_peers();
             let (writers, others) = peers.split_at(4);
             others.iter().for_each(SimulatedPeer::kill);
@@ -478,7 +551,7 @@ fn voter_with_a_lost_or_damaged_state_file_votes_only_once_it_is_named_anew() {
 
             writers[3].start().await;
             sleep(SETTLING_DURATION).await;
-            assert_settled(&simulation, 7);
+            assert_settled(&simulation, 5);
             records.extend(new_records);
             for peer in [&writers[0], &others[0]] {
                 assert_exact_reads(&simulation, peer, &records).await;
@@ -875,8 +948,7 @@ fn founder_hands_its_vote_to_no_single_peer_at_a_shutdown() {
 }
 
 #[test]
-#[should_panic(expected = "the founder waits for successors")]
-fn known_issue_founder_waits_for_successors_on_its_own_machine() {
+fn founder_waits_for_no_successors_on_its_own_machine() {
     run_simulation(36, async |simulation| {
         let founder = simulation.add_peer(0).await;
         for _ in 0..4 {

@@ -8,6 +8,9 @@ use lumen_core::{Address, AddressRange, RING_LENGTH};
 /// How long a departure must last, after its detection, before the slice grows over addresses that
 /// are short of holders.
 pub(super) const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(30);
+/// The same for addresses whose quorum can have only one spare vote, unless a partition is possible.
+/// It outlasts a restart, and the suspicions with which a partition begins.
+pub(super) const URGENT_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// The same for addresses with sufficient holders. Each peer waits 1 to 2 times as long, so that
 /// the peers on one side of a partition do not all grow at once.
 const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);

@@ -88,7 +88,7 @@ pub struct Sizer {
     /// The ranges with too few holders to save a write.
     #[serde(skip)]
     pub(super) shortages: RangeTimers,
-    /// Those of `shortages` that have a quorum.
+    /// The ranges with a quorum that have too few holders, or would after one more failure.
     #[serde(skip)]
     pub(super) shortages_with_quorum: RangeTimers,
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
+use lumen_quorum::RESILIENT_VOTER_COUNT;
 
+use super::lengths::URGENT_GRACE_PERIOD;
 use super::{
     HANDOFF_MACHINE_COUNT, MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor,
     compute_chunk_length, compute_grace_period, compute_repair_length, compute_repair_threshold,
@@ -86,7 +88,7 @@ struct Shortfall {
     /// The length to which the slice grows once `grace_period` has passed.
     repair_length: u64,
     grace_period: Duration,
-    /// Whether a shortage with a quorum is younger than [`MIN_SHORTAGE_WITH_QUORUM`].
+    /// Whether a shortage with a quorum is too recent to be repaired.
     is_undecided: bool,
 }
 
@@ -204,9 +206,14 @@ impl NeighborhoodSnapshot<'_> {
                     .chain(iter_complete_ranges(peer.slice.chunks()))
             })
         };
-        let scarce_ranges = (missing_ranges.iter().copied().flat_map(count_sources))
-            .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
-        let scarce_ranges = Vec::from_iter(scarce_ranges);
+        let source_counts = Vec::from_iter(missing_ranges.iter().copied().flat_map(count_sources));
+        let list_ranges_below = |limit: usize| {
+            Vec::from_iter(
+                (source_counts.iter())
+                    .filter_map(|(part, count)| (*count < limit).then_some(*part)),
+            )
+        };
+        let scarce_ranges = list_ranges_below(MIN_WRITABLE_MACHINE_COUNT);
         let failed_ids = sizer.record_neighbors(elapsed, self.neighborhood);
         let is_mass_loss = self.has_lost_many_neighbors(&failed_ids);
         let is_unsettling = is_mass_loss && failed_ids.len() >= MIN_UNSETTLING_LOSS_COUNT;
@@ -219,9 +226,18 @@ impl NeighborhoodSnapshot<'_> {
         let select_with_quorum =
             |ranges| subtract_ranges(ranges, ranges_without_quorum.iter().copied());
         sizer.shortages.set_ranges(elapsed, &scarce_ranges);
-        (sizer.shortages_with_quorum).set_ranges(elapsed, &select_with_quorum(scarce_ranges));
-        let undecided_ranges =
-            (sizer.shortages_with_quorum).list_ranges(..MIN_SHORTAGE_WITH_QUORUM);
+        // The timer starts one failure earlier, so that a further one does not suspend a repair.
+        let marginal_ranges = list_ranges_below(MIN_WRITABLE_MACHINE_COUNT + 1);
+        (sizer.shortages_with_quorum).set_ranges(elapsed, &select_with_quorum(marginal_ranges));
+        let is_partition_possible = is_mass_loss || !ranges_without_quorum.is_empty();
+        let min_shortage = match is_partition_possible {
+            true => MIN_SHORTAGE_WITH_QUORUM,
+            false => URGENT_GRACE_PERIOD,
+        };
+        let undecided_ranges = subtract_ranges(
+            select_with_quorum(scarce_ranges),
+            (sizer.shortages_with_quorum).list_ranges(min_shortage..),
+        );
         let mut shortfall = Shortfall {
             is_undecided: !undecided_ranges.is_empty(),
             ..Shortfall::default()
@@ -268,6 +284,9 @@ impl NeighborhoodSnapshot<'_> {
             true => Duration::MAX,
             false => compute_grace_period(position, min_machine_count, is_partition_likely),
         };
+        if !is_partition_possible && min_machine_count < RESILIENT_VOTER_COUNT {
+            shortfall.grace_period = shortfall.grace_period.min(URGENT_GRACE_PERIOD);
+        }
         shortfall
     }
 

@@ -75,11 +75,7 @@ impl Reconfiguration {
             let view = self.services.voting.get_view();
             let ledger = self.services.voting.get_ledger();
             let named = (ledger.histories()).clip_to_ranges(&ledger.list_named_ranges());
-            view.is_some_and(|view| {
-                named
-                    .iter()
-                    .any(|it| planning::is_quorum_at_risk(&view, it.1))
-            })
+            view.is_some_and(|view| named.iter().any(|it| view.is_quorum_at_risk(it.1)))
         };
         let handover = async {
             // Voters that stop at the same time learn of each other meanwhile.

@@ -5,36 +5,42 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::ranges::{
-    iter_complete_ranges, merge_ranges, split_at_boundaries, subtract_ranges,
+    RangeSet, iter_complete_ranges, merge_ranges, split_at_boundaries, subtract_ranges,
 };
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 use lumen_quorum::{
-    Candidate, Configuration, Fitness, HistoryMap, Ledger, MAX_VOTER_COUNT, Voter, VoterHistory,
-    choose_voters,
+    Candidate, Configuration, Fitness, HistoryMap, Ledger, MAX_VOTER_COUNT, MIN_VOTER_COUNT,
+    RESILIENT_VOTER_COUNT, Voter, VoterHistory, choose_voters,
 };
 use rand::RngExt;
 use tokio::time::Instant;
 
 use crate::Environment;
 use crate::membership::PeerRecord;
-use crate::placement::{MIN_WRITABLE_MACHINE_COUNT, compute_holder_rank, exceeds_quota};
+use crate::placement::{compute_holder_rank, exceeds_quota};
 use crate::voting::VoterView;
 
 /// How long an offline voter without a successor stays. One with a successor is replaced at once,
 /// because its return would take a proposal too.
 const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// How long an offline voter can be a reserve. Machines that are gone for good would otherwise leave
+/// the 4 remaining voters of a small ring without a spare vote.
+const MAX_RESERVE_DURATION: Duration = Duration::from_hours(7 * 24);
 /// The delay while a full configuration lacks only one vote. The failures of one event then share a
 /// change, which follows membership's traffic for them.
 const SINGLE_FAILURE_DELAY: Duration = Duration::from_secs(10);
 /// Lets a burst of joins or restarts end before a change that is not urgent.
 const ROUTINE_DELAY: Duration = Duration::from_secs(2);
-/// The same under saturation, for a change that only names the new processes of restarted voters.
+/// The same under saturation, for a change that only names the new processes of restarted voters,
+/// while the quorum has a spare vote.
 const SATURATED_RENAMING_DELAY: Duration = Duration::from_mins(3);
 /// How long the proposer of an unfinished proposal has before the first proposer takes over.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per earlier proposer, of which at most [`MAX_RANK`] count.
 const RANK_DELAY: Duration = Duration::from_secs(4);
 const MAX_RANK: usize = 8;
+/// After a change has been overdue this long, a later proposer asks whether it has only missed the install.
+const REFRESH_DELAY: Duration = Duration::from_secs(8);
 /// A range with this many earlier proposers is planned only once per [`FULL_PLAN_INTERVAL`]. A whole
 /// slice takes over a millisecond, and every record of a neighbor starts a plan.
 const MIN_STANDBY_RANK: usize = 2;
@@ -59,6 +65,8 @@ struct Need {
     situation: Situation,
     /// The first and the latest try in this situation.
     try_times: Option<(Instant, Instant)>,
+    /// Whether other holders have been asked for a newer history.
+    is_refreshed: bool,
 }
 
 /// The next voters of a range with one history.
@@ -82,6 +90,8 @@ pub(super) struct VoterChange {
 pub(super) struct ReconfigurationPlan {
     /// What this peer should propose now.
     pub changes: Vec<VoterChange>,
+    /// Where the own history may be outdated, because the earlier proposers seem to do nothing.
+    pub stale_ranges: RangeSet,
     /// When the plan changes even if nothing else does.
     pub replan_at: Option<Instant>,
     /// Whether the voters need no change, whatever the other neighbors do.
@@ -114,6 +124,8 @@ pub(super) enum Handover {
 pub(super) struct Planner {
     /// Between 1 and 1.5. It keeps the holders of equal rank, in their own views, apart.
     delay_factor: f64,
+    /// Whether the network's replication gives an address [`RESILIENT_VOTER_COUNT`] holders.
+    keeps_reserves: bool,
     offline_times: BTreeMap<PeerId, Instant>,
     exclusion_times: BTreeMap<PeerId, Instant>,
     needs: RingMap<Need>,
@@ -132,8 +144,9 @@ pub(super) fn find_current_configuration(history: &VoterHistory) -> Option<&Arc<
 }
 
 impl Planner {
-    pub fn new(environment: &Environment) -> Self {
+    pub fn new(environment: &Environment, replication: u8) -> Self {
         Self {
+            keeps_reserves: usize::from(replication) >= RESILIENT_VOTER_COUNT,
             delay_factor: environment.with_rng(|rng| rng.random_range(1.0..1.5)),
             offline_times: BTreeMap::new(),
             exclusion_times: BTreeMap::new(),
@@ -205,9 +218,10 @@ impl Planner {
         for change in watched_changes {
             (self.watched_histories).insert(change.range, change.history.clone());
         }
+        let mut stale_ranges = RangeSet::default();
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
-            let need = self.continue_need(change);
+            let mut need = self.continue_need(change);
             let divisor = match change.is_endangered {
                 true => ENDANGERED_DELAY_DIVISOR,
                 false => 1,
@@ -222,6 +236,14 @@ impl Planner {
                     false => 2 * (latest_time - first_time),
                 };
                 due_at = latest_time + interval.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+            }
+            let refresh_at = need.needed_at + delay + REFRESH_DELAY;
+            if !need.is_refreshed && !view.is_saturated && refresh_at.max(now) < due_at {
+                need.is_refreshed = refresh_at <= now;
+                match need.is_refreshed {
+                    true => stale_ranges.insert(change.range),
+                    false => replan_times.push(refresh_at),
+                }
             }
             needs.insert(change.range, need);
             match due_at <= now {
@@ -242,6 +264,7 @@ impl Planner {
         }
         ReconfigurationPlan {
             changes,
+            stale_ranges,
             replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
             is_settled,
             has_failed_voter: !(self.offline_times.is_empty()
@@ -298,6 +321,7 @@ impl Planner {
             history: change.history.clone(),
             needed_at: earlier.map_or_else(Instant::now, |need| need.needed_at),
             situation: change.situation.clone(),
+            is_refreshed: earlier.is_some_and(|need| need.is_refreshed),
             try_times: (earlier.filter(|need| need.situation == change.situation))
                 .and_then(|it| it.try_times),
         }
@@ -307,12 +331,19 @@ impl Planner {
     pub fn find_handover(&self, view: &VoterView, ledger: &Ledger) -> Option<Handover> {
         let changes = self.list_changes(view, ledger, &ledger.list_named_ranges());
         let is_staying = |id| (view.records.get(&id)).is_some_and(|it| !it.target_range.is_empty());
+        let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
+        let staying_machine_ids = BTreeSet::from_iter(staying_peers.map(|it| &it.machine_id));
         let find_handover = |change: &VoterChange| {
             let next_ids = change.voters.iter().map(|it| it.0);
-            let is_at_risk = is_quorum_at_risk(view, &change.history);
+            let is_at_risk = view.is_quorum_at_risk(&change.history);
             let restores_quorum = change.delay.is_some()
                 && 2 * next_ids.clone().filter(|id| is_staying(*id)).count() > next_ids.len();
-            if is_at_risk && !restores_quorum && !is_ring_stopping(view) {
+            // The founder's successors are at least 2.
+            let min_voter_count = match next_ids.len() {
+                RESILIENT_VOTER_COUNT.. if self.keeps_reserves => RESILIENT_VOTER_COUNT,
+                voter_count => voter_count.clamp(2, MIN_VOTER_COUNT),
+            };
+            if is_at_risk && !restores_quorum && 2 * staying_machine_ids.len() > min_voter_count {
                 return Some(Handover::Successors);
             }
             let is_omitted = next_ids.clone().all(|id| id != ledger.peer_id());
@@ -361,7 +392,6 @@ impl Planner {
             &view.records[&ledger.peer_id()],
             ledger.peer_id().position(),
         );
-        let is_ring_stopping = is_ring_stopping(view);
         for (range, history) in ranges
             .iter()
             .flat_map(|it| ledger.histories().iter_parts(*it))
@@ -397,7 +427,6 @@ impl Planner {
                 let address = part.start();
                 let candidates = self.list_candidates(view, current, &peers, address);
                 let mut chosen = choose_voters(&candidates);
-                limit_departing_voters(view, &mut chosen, is_ring_stopping);
                 let is_resigning =
                     self.is_resigning && remove_resigning_voter(&mut chosen, ledger.peer_id());
                 // Only the founder can restart as a sole voter, and two voters tolerate no failure either.
@@ -459,6 +488,9 @@ impl Planner {
                         Some(time) if time.elapsed() >= OFFLINE_GRACE_PERIOD => Fitness::Offline,
                         _ => Fitness::Stopping,
                     },
+                    is_reserve: self.keeps_reserves
+                        && (self.offline_times.get(&voter.peer_id))
+                            .is_none_or(|time| time.elapsed() < MAX_RESERVE_DURATION),
                     started_at: Timestamp::MAX,
                     is_public: false,
                     holder_rank: Default::default(),
@@ -556,6 +588,8 @@ impl Planner {
         } else {
             Fitness::Pending
         };
+        let holder_rank = compute_holder_rank(record.position(), record.max_slice_length, address);
+        let (is_beyond_quota, _) = holder_rank;
         Candidate {
             peer_id,
             machine_id: record.machine_id.clone(),
@@ -563,45 +597,15 @@ impl Planner {
             // A peer that leaves is of no use even as a last resort.
             is_complete: is_complete && !record.target_range.is_empty(),
             fitness,
+            // A vote would keep a peer from withdrawing, and so from making room.
+            is_reserve: self.keeps_reserves
+                && !is_leaving(record)
+                && (record.target_range.is_empty() || !is_beyond_quota),
             // A nearly full peer comes last.
             started_at: (record.allowance_bytes).map_or(record.started_at, |_| Timestamp::MAX),
             is_public: record.address.is_public,
-            holder_rank: compute_holder_rank(record.position(), record.max_slice_length, address),
+            holder_rank,
         }
-    }
-}
-
-/// Whether a configuration of `history` has no quorum without the voters that are stopping.
-pub(super) fn is_quorum_at_risk(view: &VoterView, history: &VoterHistory) -> bool {
-    let find_incarnation = |voter: &Voter| {
-        let record = view.records.get(&voter.peer_id);
-        record
-            .filter(|it| !it.target_range.is_empty())
-            .map(|it| it.incarnation)
-    };
-    (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
-}
-
-/// Whether too few peers in view stay to save a write.
-fn is_ring_stopping(view: &VoterView) -> bool {
-    let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
-    staying_peers.count() < MIN_WRITABLE_MACHINE_COUNT
-}
-
-/// Drops departing voters from the end of `voters` until the others are a majority. Three voters must all
-/// return after a restart, so a ring that is stopping keeps more, and none of three may have failed.
-fn limit_departing_voters(view: &VoterView, voters: &mut Vec<&Candidate>, is_ring_stopping: bool) {
-    let is_departing = |it: &Candidate| matches!(it.fitness, Fitness::Stopping | Fitness::Offline);
-    let staying_count = voters.iter().take_while(|it| !is_departing(it)).count();
-    let departing_voters = &voters[staying_count..];
-    let is_stopping = |it: &&Candidate| {
-        (view.records.get(&it.peer_id)).is_some_and(|it| it.target_range.is_empty())
-    };
-    let allows_three = !is_ring_stopping && departing_voters.first().is_some_and(is_stopping);
-    if staying_count >= 3 - usize::from(allows_three)
-        && departing_voters.iter().all(|it| is_departing(it))
-    {
-        voters.truncate(2 * staying_count - 1);
     }
 }
 
@@ -670,7 +674,7 @@ fn find_delay(
         Some(ROUTINE_DELAY)
     } else if names_voters(view, current, candidates, voters) {
         None
-    } else if view.is_saturated && has_same_peers(current, voters) {
+    } else if view.is_saturated && has_same_peers(current, voters) && view.has_spare_vote(current) {
         Some(SATURATED_RENAMING_DELAY)
     } else if current.voters().len() <= MAX_VOTER_COUNT / 2 {
         Some(Duration::ZERO)

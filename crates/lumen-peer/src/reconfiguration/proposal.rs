@@ -10,8 +10,8 @@ use futures::stream::FuturesUnordered;
 use lumen_core::ranges::{RangeSet, limit_fragmentation, subtract_ranges};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
 use lumen_quorum::{
-    Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, MAX_VOTER_COUNT, Probe,
-    Rule, Tally,
+    Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, Probe,
+    RESILIENT_VOTER_COUNT, Rule, Tally, Voter,
 };
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -320,16 +320,29 @@ impl Reconfiguration {
 /// and another peer without one is left out.
 fn create_configuration(probe: &Probe, change: &VoterChange) -> Option<Arc<Configuration>> {
     let current = find_current_configuration(&change.history)?;
-    let voters = Vec::from_iter(change.voters.iter().filter_map(|(peer_id, machine_id)| {
+    let mut voters = Vec::from_iter(change.voters.iter().filter_map(|(peer_id, machine_id)| {
         let find_named = || current.voters().iter().find(|it| it.peer_id == *peer_id);
         (probe.identify_voter(*peer_id, machine_id)).or_else(|| find_named().cloned())
     }));
     // A configuration shrinks only by plan, unless it is endangered and the successors may be dead too.
-    let min_count = match change.is_endangered {
-        true => current.voters().len().min(MAX_VOTER_COUNT / 2 + 1),
-        false => current.voters().len(),
-    };
-    let is_whole = voters.len() == change.voters.len()
+    // Present voters then replace those, so that it stays resilient.
+    let mut min_count = current.voters().len();
+    if change.is_endangered {
+        min_count = (min_count.min(change.voters.len())).min(RESILIENT_VOTER_COUNT);
+        let mut substitutes = Vec::from_iter(current.voters());
+        substitutes.sort_by_key(|it| !probe.has_reply(it.peer_id));
+        for substitute in substitutes {
+            let is_distinct = |it: &Voter| {
+                it.peer_id != substitute.peer_id && it.machine_id != substitute.machine_id
+            };
+            if voters.len() < min_count && voters.iter().all(is_distinct) {
+                voters.push(substitute.clone());
+            }
+        }
+        voters.sort_unstable();
+    }
+    let is_planned = |(peer_id, _): &(PeerId, _)| voters.iter().any(|it| it.peer_id == *peer_id);
+    let is_whole = change.voters.iter().all(is_planned)
         || voters.len() >= min_count.max(3) && voters != current.voters();
     probe.create_configuration(voters).filter(|_| is_whole)
 }

@@ -30,7 +30,10 @@ impl Reconfiguration {
         replication: Arc<Replication>,
     ) -> Arc<Self> {
         let reconfiguration = Arc::new(Self {
-            planner: Mutex::new(Planner::new(&services.environment)),
+            planner: Mutex::new(Planner::new(
+                &services.environment,
+                services.membership.replication(),
+            )),
             reachability_changed: Notify::new(),
             plan_finished: Notify::new(),
             services,
@@ -74,6 +77,13 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         if std::mem::replace(&mut had_failed_voter, plan.has_failed_voter) || plan.has_failed_voter
         {
             reconfiguration.plan_finished.notify_one();
+        }
+        let stale_ranges = plan.stale_ranges.list_ranges();
+        if !stale_ranges.is_empty() {
+            let voting = services.voting.clone();
+            services.executor().spawn_detached(async move {
+                voting.refresh_histories(&stale_ranges).await;
+            });
         }
         if plan.changes.is_empty() {
             let replan_at = (plan.replan_at)

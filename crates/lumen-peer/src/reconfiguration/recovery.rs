@@ -40,11 +40,22 @@ impl Reconfiguration {
     /// Probes the voters of `range`, which should not be much longer than a slice.
     pub async fn inspect_range(&self, range: AddressRange) -> Vec<MissingQuorum> {
         let voting = &self.services.voting;
-        let mut tally = voting.create_holder_probe(range).await;
-        // A pause of this peer ends a probe like the silence of all voters.
-        if !voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await || tally.lacks_voters() {
-            voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
-        }
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let tally = loop {
+            let mut tally = voting.create_holder_probe(range).await;
+            // A pause of this peer ends a probe like the silence of all voters.
+            if !voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await || tally.lacks_voters() {
+                voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
+            }
+            // A lineage that this peer has only now found replaced is about to become dormant.
+            let lost_ranges = tally.list_lost_ranges();
+            if subtract_ranges(tally.list_undecided_ranges(), lost_ranges).is_empty()
+                || Instant::now() >= deadline
+            {
+                break tally;
+            }
+            tokio::time::sleep(REQUEST_TIMEOUT / 10).await;
+        };
         let mut missing_quorums = MissingQuorum::list_from_tally(&tally);
         for missing in &mut missing_quorums {
             let mut histories = tally.histories().iter_parts(missing.range);
@@ -363,6 +374,7 @@ fn list_candidates(
             is_voter: true,
             is_complete: true,
             fitness: Fitness::Ready,
+            is_reserve: false,
             started_at: if index == 0 {
                 Timestamp::MIN
             } else {

@@ -237,18 +237,20 @@ fn update_max_slice_length(slice: &SliceManager) {
     let mut state = slice.lock_state();
     state.persisted.sizing.bytes_per_address = estimate_density(slice, &state);
     // With 0, the neighbors' placement does not count this peer as a holder.
-    let max_slice_length =
-        if state.is_leaving || state.needs_successors || slice.services.store.has_disk_failed() {
-            0
-        } else {
-            // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
-            compute_max_slice_length(
-                slice.services.store.get_capacity_bytes(),
-                slice.services.store.estimate_permanent_bytes()
-                    + slice.services.store.get_headroom_bytes() / 7 * 8,
-                state.persisted.sizing.bytes_per_address,
-            )
-        };
+    let max_slice_length = if state.is_leaving || slice.services.store.has_disk_failed() {
+        0
+    } else if state.needs_successors {
+        // The same for placement, but the peer returns with its records, so it can stay a voter.
+        1
+    } else {
+        // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
+        compute_max_slice_length(
+            slice.services.store.get_capacity_bytes(),
+            slice.services.store.estimate_permanent_bytes()
+                + slice.services.store.get_headroom_bytes() / 7 * 8,
+            state.persisted.sizing.bytes_per_address,
+        )
+    };
     if max_slice_length < state.max_slice_length {
         state.max_length_reduced_at = Instant::now();
     }
@@ -323,7 +325,7 @@ fn resize_slice(
         slice.persistence_request.notify_one();
     }
     state.is_sized = true;
-    if state.max_slice_length == 0 && !state.is_leaving {
+    if (state.max_slice_length == 0 || state.needs_successors) && !state.is_leaving {
         // A failed disk cannot store a withdrawal, and readers find its replicas by the slice.
         slice.publish_slice(state);
         return SizingState::Unsettled;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::ranges::{RangeSet, merge_ranges, subtract_ranges};
-use lumen_core::{AddressRange, ChunkState, Problem};
+use lumen_core::{AddressRange, ChunkState, PeerId, Problem};
 use lumen_net::{align_deadline, sleep_until_tick};
-use lumen_quorum::{Branch, HistoryMap, Rule, Tally};
+use lumen_quorum::{Branch, HistoryMap, Rule, Tally, VoterHistory};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::missing_quorum::MissingQuorum;
@@ -37,9 +37,18 @@ impl Voting {
             .is_ok()
     }
 
-    /// The parts of the slice that had no quorum at the latest probe.
+    /// The parts of the slice that had no quorum at the latest probe. Without a view, no other voter is
+    /// reachable, so those are all parts in which this peer is not the sole voter.
     pub fn list_missing_quorums(&self) -> Vec<MissingQuorum> {
-        self.missing_quorums.lock().clone()
+        if self.membership.get_neighborhood().is_known {
+            return self.missing_quorums.lock().clone();
+        }
+        let parts = self.read_state(|it| it.ledger().list_parts(it.held_range()));
+        let missing_quorums = (parts.into_iter()).filter_map(|(range, history, _)| {
+            let missing = describe_absent_voters(range, &history, |id| id != self.own_id);
+            (history.is_empty() || !missing.missing_machines.is_empty()).then_some(missing)
+        });
+        missing_quorums.collect()
     }
 
     /// Says which machines the slice waits for.
@@ -111,6 +120,23 @@ fn format_machines(machine_ids: &BTreeSet<&String>) -> String {
     }
 }
 
+/// The missing quorum of `range`, for lack of the voters of `history` that satisfy `is_absent`.
+fn describe_absent_voters(
+    range: AddressRange,
+    history: &VoterHistory,
+    is_absent: impl Fn(PeerId) -> bool,
+) -> MissingQuorum {
+    let voters = history.iter_configurations().flat_map(|it| it.voters());
+    let absent_voters = voters.filter(|it| is_absent(it.peer_id));
+    let machines = BTreeSet::from_iter(absent_voters.map(|it| it.machine_id.to_string()));
+    MissingQuorum {
+        range,
+        missing_machines: Vec::from_iter(machines),
+        damaged_machines: Vec::new(),
+        missing_holders: Vec::new(),
+    }
+}
+
 /// What a probe should settle.
 #[derive(Default, PartialEq)]
 struct Doubts {
@@ -139,16 +165,10 @@ fn find_doubts(voting: &Voting) -> Doubts {
         voting.read_state(|it| (it.ledger().list_parts(it.held_range()), it.held_range()));
     for (range, active, _) in parts {
         if view.excludes_quorum(&active, &BTreeSet::new()) {
-            let voters = active.iter_configurations().flat_map(|it| it.voters());
-            let offline_voters = voters.filter(|it| view.is_offline(it.peer_id));
-            let machines = BTreeSet::from_iter(offline_voters.map(|it| it.machine_id.to_string()));
-            doubts.unattainable_quorums.push(MissingQuorum {
-                range,
-                missing_machines: Vec::from_iter(machines),
-                damaged_machines: Vec::new(),
-                missing_holders: Vec::new(),
-            });
-        } else if !view.suggests_quorum(&active) {
+            let missing = describe_absent_voters(range, &active, |id| view.is_offline(id));
+            doubts.unattainable_quorums.push(missing);
+        } else if !view.suggests_quorum(&active) || view.is_quorum_at_risk(&active) {
+            // A voter whose disk has failed is online, and only asks to be replaced.
             doubts.ranges.insert(range);
         }
         // A restarted voter may have lost its store, which only its catch-up shows.

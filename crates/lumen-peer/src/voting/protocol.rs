@@ -162,8 +162,10 @@ impl Voting {
     ) -> Option<ProbeReply> {
         let ranges = &ranges[..ranges.len().min(MAX_PROBE_RANGE_COUNT)];
         let used_epoch = self.lock_state().voter.reserve_epoch(ranges, epoch);
-        if epoch > 0 {
-            self.persist_state().await.ok()?;
+        if epoch > 0 && self.persist_state().await.is_err() {
+            // Only the persistence loop retries, and reports the disk.
+            self.report_change();
+            return None;
         }
         let ballot = self.close_ballot(self.open_ballot(ranges), known);
         Some(ProbeReply { ballot, used_epoch })

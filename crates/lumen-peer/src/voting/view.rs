@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
-use lumen_quorum::{Branch, Voter, VoterHistory};
+use lumen_quorum::{Branch, Configuration, Incarnation, Voter, VoterHistory};
 use tokio::time::Instant;
 
 use super::Voting;
@@ -71,6 +71,27 @@ impl VoterView {
             None => (!self.is_offline(voter.peer_id)).then_some(voter.incarnation),
         };
         (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
+    }
+
+    /// Whether a configuration of `history` has no quorum without the voters that ask to be replaced.
+    pub fn is_quorum_at_risk(&self, history: &VoterHistory) -> bool {
+        let find_incarnation = |voter: &Voter| self.find_staying_incarnation(voter);
+        (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
+    }
+
+    /// Whether the staying, unsuspected voters of `configuration` are a quorum without any one of them.
+    pub fn has_spare_vote(&self, configuration: &Configuration) -> bool {
+        configuration.voters().iter().all(|lost_voter| {
+            configuration.has_quorum(|voter| {
+                (self.find_staying_incarnation(voter))
+                    .filter(|_| voter != lost_voter && !self.is_absent(voter.peer_id))
+            })
+        })
+    }
+
+    fn find_staying_incarnation(&self, voter: &Voter) -> Option<Incarnation> {
+        let record = self.records.get(&voter.peer_id)?;
+        (!record.target_range.is_empty()).then_some(record.incarnation)
     }
 
     pub fn is_offline(&self, peer_id: PeerId) -> bool {

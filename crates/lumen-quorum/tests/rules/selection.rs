@@ -19,6 +19,7 @@ fn create_candidates(voters: &[Fitness], others: &[Fitness]) -> Vec<Candidate> {
         is_voter: index < voters.len(),
         is_complete: !matches!(fitness, Pending | Stopping | Leaving | Offline),
         fitness: *fitness,
+        is_reserve: false,
         started_at: Timestamp(0),
         is_public: false,
         holder_rank: (false, index as u32),
@@ -96,8 +97,58 @@ fn two_stopping_voters_are_dropped_if_four_others_remain() {
     );
     assert_eq!(
         choose(&[Ready, Ready, Ready, Stopping, Stopping]),
+        [0, 1, 2, 3]
+    );
+    assert_eq!(
+        choose(&[Ready, Ready, Stopping, Stopping, Stopping]),
         [0, 1, 2, 3, 4]
     );
+}
+
+/// Chooses among `voters`, of which all but the leaving ones are reserves.
+fn choose_with_reserves(voters: &[Fitness]) -> Vec<u8> {
+    let mut candidates = create_candidates(voters, &[]);
+    (candidates.iter_mut()).for_each(|it| it.is_reserve = it.fitness != Leaving);
+    choose_indices(&candidates)
+}
+
+#[test]
+fn reserves_complete_six_voters_or_are_dropped() {
+    for (others, expected) in [
+        (&[Offline, Offline, Stopping][..], &[0, 1, 2, 3, 4, 6][..]),
+        (&[Offline, Ready, Offline], &[0, 1, 2, 3, 4, 5]),
+        (&[Offline, Ready, Ready], &[0, 1, 2, 3, 5, 6]),
+        (&[Full, Full, Full], &[0, 1, 2, 3, 4, 5]),
+        (&[Offline, Leaving], &[0, 1, 2, 3]),
+    ] {
+        let voters = [&[Ready; 4], others].concat();
+        assert_eq!(choose_with_reserves(&voters), expected, "{others:?}");
+    }
+}
+
+#[test]
+fn full_reserves_leave_a_quorum_with_room() {
+    let voters = [Ready, Ready, Ready, Full, Full, Full];
+    assert_eq!(choose_with_reserves(&voters), [0, 1, 2, 3]);
+}
+
+#[test]
+fn no_shutdowns_or_failures_shrink_the_voters_below_their_minimum() {
+    let values = [Ready, Pending, Stopping, Surplus, Offline];
+    for voter_count in 1..=7 {
+        for number in 0..values.len().pow(voter_count) {
+            let get_value = |index| values[number / values.len().pow(index) % values.len()];
+            let voters = Vec::from_iter((0..voter_count).map(get_value));
+            let min_count = match voters.len() {
+                6.. => 6,
+                count => count.min(4),
+            };
+            assert!(
+                choose_with_reserves(&voters).len() >= min_count,
+                "{voters:?}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -189,6 +189,8 @@ pub enum Observation {
         peer_id: PeerId,
         neighbor_ids: Vec<PeerId>,
     },
+    /// The network has the default replication, so A4 permits no recovery after the loss of 2 of 8 holders. Optional.
+    DefaultReplicationUsed,
     /// A search of all files of the online peer found the payloads of these records. Optional.
     BytesFound { peer_id: PeerId, ids: Vec<RecordId> },
 }

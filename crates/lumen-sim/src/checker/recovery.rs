@@ -4,18 +4,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, ChunkState, PeerId, Timestamp};
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, Timestamp};
 use serde::Serialize;
 
 use super::admission::get_timestamp_limit_bounds;
 use super::availability::{get_admissible_writes, is_author_usable};
-use super::timeline::{Interval, Timeline};
+use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
 use super::{Observation, Property, ReadOutcome, Report, WriteOutcome};
 
 /// A3: answers are normal within this time after a heal or a return.
 pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(60);
 /// The same on saturated machines.
 pub const SATURATED_RECOVERY_DEADLINE: Duration = Duration::from_secs(180);
+/// A4: an address that has been on this many machines at once survives the loss of 2.
+const RESILIENT_MACHINE_COUNT: usize = 8;
 const REQUESTS_PER_FAILURE: u64 = 1000;
 /// A smaller sample counts as this many requests, because it cannot resolve the rate.
 const MIN_SAMPLE_REQUEST_COUNT: u64 = 3000;
@@ -230,10 +232,12 @@ pub(super) fn check_recoveries(timeline: &Timeline, report: &mut Report) {
         else {
             continue;
         };
-        let has_loss = has_lost_two_holders(timeline, *started_at);
+        let has_loss = has_lost_too_many_holders(timeline, *started_at);
         let description = match error {
             _ if !std::mem::take(&mut is_first) => "was needed a second time".into(),
-            _ if !has_loss => "was needed although no address lost 2 machines for good".into(),
+            _ if !has_loss => {
+                "was needed although no address lost too many machines for good".into()
+            }
             Some(error) => format!("failed: {error}"),
             None => continue,
         };
@@ -242,19 +246,49 @@ pub(super) fn check_recoveries(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// Whether two machines that have held a common address are offline at `time`, or have lost their
-/// disks. Damage to a disk is no loss for good.
-fn has_lost_two_holders(timeline: &Timeline, time: Timestamp) -> bool {
+/// Whether too many machines that have held a common address are offline at `time`, or have lost their
+/// disks: 3 if it is resilient, and otherwise 2. Damage to a disk is no loss for good.
+fn has_lost_too_many_holders(timeline: &Timeline, time: Timestamp) -> bool {
     let past = Interval::new(Timestamp::MIN, time);
-    let lost_peers = timeline.peers.values().filter(|peer| {
+    let lost_peers = Vec::from_iter(timeline.peers.values().filter(|peer| {
         !peer.is_online_during(Interval::from_instant(time))
             || peer.disk_lost_at.is_some_and(|it| it <= time)
-    });
-    let lost_ranges = BTreeSet::from_iter(lost_peers.flat_map(|peer| {
-        (peer.slices.get_values(past)).map(|slice| (peer.machine, slice.range()))
     }));
-    lost_ranges.iter().any(|(machine, range)| {
-        (lost_ranges.iter())
-            .any(|(other, other_range)| other != machine && range.overlaps(*other_range))
+    let slices = (timeline.peers.values()).flat_map(|peer| peer.slices.get_values(past));
+    let addresses =
+        BTreeSet::from_iter(slices.flat_map(|it| [it.range().start(), it.range().end()]));
+    addresses.into_iter().any(|address| {
+        let lost_holders = (lost_peers.iter().copied()).filter(|it| has_held(it, address, past));
+        match count_distinct_machines(lost_holders) {
+            0 | 1 => false,
+            2 => !is_resilient(timeline, address, past),
+            _ => true,
+        }
     })
+}
+
+fn has_held(peer: &PeerTimeline, address: Address, interval: Interval) -> bool {
+    peer.get_states(address, interval).any(|it| it.is_some())
+}
+
+/// Whether `address` was complete on [`RESILIENT_MACHINE_COUNT`] machines throughout the [`RECOVERY_DEADLINE`]
+/// before a holder went offline in `interval`. Full or failing disks and `leave` can use up that margin.
+fn is_resilient(timeline: &Timeline, address: Address, interval: Interval) -> bool {
+    let holders =
+        Vec::from_iter((timeline.peers.values()).filter(|it| has_held(it, address, interval)));
+    let had_enough_holders = |time| {
+        let interval = Interval::from_end(time, RECOVERY_DEADLINE);
+        let complete_holders = holders.iter().copied().filter(|peer| {
+            peer.is_online_throughout(Interval::new(interval.start, Timestamp(time.0 - 1)))
+                && (peer.get_states(address, interval)).all(|it| it == Some(ChunkState::Complete))
+        });
+        count_distinct_machines(complete_holders) >= RESILIENT_MACHINE_COUNT
+    };
+    timeline.has_default_replication
+        && (holders.iter())
+            .all(|it| !it.is_impaired_during(interval) && it.departure_times.is_empty())
+        && (holders
+            .iter()
+            .flat_map(|it| it.iter_offline_times(interval)))
+        .any(had_enough_holders)
 }

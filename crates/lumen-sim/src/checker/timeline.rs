@@ -303,6 +303,7 @@ pub(super) struct Timeline<'a> {
     /// Where and when `lumen recover` ran.
     pub recoveries: Vec<(PeerId, Interval)>,
     pub is_truncated: bool,
+    pub has_default_replication: bool,
     pub retractions: Retractions,
     /// When each record was in which peer's index.
     indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
@@ -586,6 +587,7 @@ impl<'a> Timeline<'a> {
                 .entry(machine)
                 .or_default()
                 .set_value(time, *offset_us),
+            Observation::DefaultReplicationUsed => self.has_default_replication = true,
             Observation::LoadEnded => self.load_ended_at = Some(time),
             Observation::FaultsEnded { is_saturated } => {
                 let deadline = match is_saturated {

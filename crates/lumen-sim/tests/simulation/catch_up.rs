@@ -779,7 +779,7 @@ fn saved_record_beyond_the_timestamp_limit_delays_only_its_address() {
 #[test]
 fn own_pending_writes_beyond_the_timestamp_limit_block_no_catch_up_and_no_new_voter() {
     run_simulation(24, async |simulation| {
-        let peers = simulation.add_peers(5).await;
+        let peers = simulation.add_peers(6).await;
         let timestamp = simulation
             .get_true_time()
             .saturating_add(Duration::from_hours(24));

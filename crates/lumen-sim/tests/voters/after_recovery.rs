@@ -5,13 +5,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{AddressRange, VerifiedRecord};
 use lumen_peer::reads::ReadError;
+use lumen_peer::ring_recovery::RecoveryOptions;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::sleep;
 
 use crate::{
     SETTLING_DURATION, abandon_saved_records, assert_exact_reads, assert_majorities_have,
-    list_voters, read_record, start_ring, start_until_complete,
+    iter_seeds, list_voters, read_record, start_ring, start_until_complete,
 };
 
 /// Returns one peer, and a range on the opposite side of the ring.
@@ -196,4 +197,56 @@ fn known_issue_offline_voter_of_a_mistaken_recovery_ends_the_quorum_of_the_major
         check_majority_after_mistaken_recovery(true),
         "the majority has lost its quorum"
     );
+}
+
+#[test]
+fn peer_that_has_missed_two_recoveries_finds_the_quorum_right_after_its_start() {
+    for seed in iter_seeds() {
+        run_simulation(seed, async |simulation| {
+            start_ring(&simulation, 5).await;
+            let late_peer = simulation.get_peers().remove(seed as usize % 2);
+            late_peer.kill();
+            for _ in 0..2 {
+                let peers = simulation.get_online_peers();
+                peers[2..].iter().for_each(SimulatedPeer::kill);
+                sleep(SETTLING_DURATION).await;
+                peers[0].force_recovery().await;
+                simulation.add_peers(3).await;
+                sleep(SETTLING_DURATION).await;
+            }
+            late_peer.start().await;
+            let options = RecoveryOptions {
+                is_dry_run: false,
+                is_forced: true,
+            };
+            let recovery = late_peer.call_peer(async move |peer| peer.recover_ring(options).await);
+            assert_eq!(recovery.await, Some(Ok(Default::default())), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn peers_leave_after_a_recovery() {
+    for seed in iter_seeds() {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5 + 7 * (seed % 2) as u8);
+            start_ring(&simulation, 24).await;
+            let peers = simulation.get_peers();
+            for peer in &peers {
+                peer.save_records(&simulation.create_records(20, 100)).await;
+            }
+            peers[10..].iter().for_each(SimulatedPeer::kill);
+            sleep(SETTLING_DURATION).await;
+            peers[0].force_recovery().await;
+            for (index, peer) in peers[..4].iter().enumerate() {
+                if seed % 4 >= 2 {
+                    peers[10 + index].start().await;
+                }
+                let departure =
+                    peer.call_peer(async |peer| peer.leave_network(SETTLING_DURATION).await);
+                assert_eq!(departure.await, Some(Default::default()), "seed {seed}");
+                peer.shut_down().await;
+            }
+        });
+    }
 }

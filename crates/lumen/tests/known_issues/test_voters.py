@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster import RING_SIZE, Cluster, Peer, contains_address
-from expected_failures import expect_failure, poll_until, require_setup
+from expected_failures import poll_until, require_setup
 
 pytestmark = pytest.mark.timeout(200)
 
@@ -19,7 +19,6 @@ def stop_peers(peers: list[Peer]) -> None:
         peer.process.wait()
 
 
-@expect_failure("the shutdowns shrink the voters to 3, which must all return")
 def test_ring_restarts_without_one_machine_after_clean_shutdowns(
     cluster: Cluster, is_control: bool
 ) -> None:
@@ -45,7 +44,6 @@ def test_ring_restarts_without_one_machine_after_clean_shutdowns(
     ), peers
 
 
-@expect_failure("the last 2 laptops keep their votes, so the servers have 2 of 4")
 def test_writes_are_saved_after_laptops_shut_down_and_most_return(
     cluster: Cluster, is_control: bool
 ) -> None:
@@ -65,7 +63,6 @@ def test_writes_are_saved_after_laptops_shut_down_and_most_return(
 
 @pytest.mark.slow
 @pytest.mark.timeout(400)
-@expect_failure("slices grow only 30 to 50 s after a failure, and only holders become voters")
 def test_quorum_survives_failures_that_are_20_s_apart(cluster: Cluster, is_control: bool) -> None:
     """3 of the 5 holders of an address die, among 20 peers. In the control, they are 60 s apart."""
     cluster.add_peer("--replication=5")
@@ -130,7 +127,6 @@ def test_peers_complete_after_the_founder_wrote_under_a_fast_clock(
     assert poll_until(lambda: all(map(Peer.is_complete, joiners)), 60), joiners
 
 
-@expect_failure("a peer without neighbors has no view, in which it could miss a quorum")
 def test_no_quorum_ratio_shows_the_loss_of_all_other_voters(
     cluster: Cluster, is_control: bool
 ) -> None:

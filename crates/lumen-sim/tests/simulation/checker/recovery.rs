@@ -161,6 +161,17 @@ fn recovery_follows_a_loss_succeeds_and_is_not_repeated() {
 }
 
 #[test]
+fn two_of_eight_holders_permit_no_recovery_with_the_default_replication() {
+    let lose_peers = |indexes| {
+        (History::new().add_event(0, Observation::DefaultReplicationUsed))
+            .stop_peers(1500, indexes)
+            .add_recovery(2000, None)
+    };
+    lose_peers(&[4, 5]).assert_violations(&[Property::Availability]);
+    lose_peers(&[4, 5, 6]).assert_violations(&[]);
+}
+
+#[test]
 fn damaged_disks_permit_no_recovery() {
     let damage_disk = |history: History, index| {
         let peer_id = get_peer_id(index);

@@ -7,8 +7,8 @@ mod writer;
 use std::time::{Duration, Instant};
 
 use indicatif::HumanCount;
-use lumen_core::{AddressRange, RING_LENGTH};
-use lumen_peer::{NetworkChoice, PeerStatus};
+use lumen_core::RING_LENGTH;
+use lumen_peer::PeerStatus;
 use tokio_util::sync::CancellationToken;
 
 use self::report::DemoReport;
@@ -21,6 +21,8 @@ use crate::workload::{ARCHIVE_DURATION, WEEK};
 /// The first peers take the writes. `CHURN_PEER_COUNT` others fail during the catch-up.
 const WRITING_PEER_COUNT: usize = 4;
 const CHURN_PEER_COUNT: usize = 2;
+/// The least replication whose quorums survive any 2 failures beside a restart.
+const REPLICATION: u8 = 6;
 
 #[derive(clap::Args)]
 pub(super) struct DemoArguments {
@@ -38,7 +40,7 @@ pub(super) async fn run_command(
 ) -> anyhow::Result<Outcome> {
     let directory = tempfile::Builder::new().prefix("lumen-demo-").tempdir()?;
     let mut spec = ClusterSpec::new(std::env::current_exe()?, directory.path());
-    spec.replication = NetworkChoice::MIN_REPLICATION;
+    spec.replication = REPLICATION;
     let scenario = run_scenario(spec, arguments.peers.into(), arguments.records as usize / 2);
     context.print_result(
         &run_until_interrupted(scenario).await?,
@@ -125,23 +127,6 @@ fn select_returning_peer(slice_lengths: &[u64]) -> usize {
         .expect("--peers exceeds the number of writing peers")
 }
 
-/// Selects the indexes whose slices overlap least. After the returning peer's failure, a range can have
-/// only 4 voters, and would lose its quorum with 2 of them.
-fn select_failing_peers(slices: &[(usize, AddressRange)]) -> [usize; CHURN_PEER_COUNT] {
-    let pairs = (slices.iter().enumerate())
-        .flat_map(|(count, second)| slices[..count].iter().map(move |first| (first, second)));
-    let (first, second) = pairs
-        .min_by_key(|(first, second)| {
-            first
-                .1
-                .intersect(second.1)
-                .map(AddressRange::length)
-                .sum::<u64>()
-        })
-        .expect("--peers exceeds the number of writing and failing peers");
-    [first.0, second.0]
-}
-
 fn describe_failure(mut lengths: Vec<u64>, index: usize) -> String {
     let share = format_ring_share(lengths.swap_remove(index));
     lengths.sort_unstable();
@@ -161,13 +146,9 @@ async fn restart_under_churn(
     let mut spec = cluster.peers[index].spec.clone();
     // The peer must find the network through the contacts on its disk.
     spec.ticket = None;
-    let mut slices = Vec::new();
-    for other_index in (WRITING_PEER_COUNT..cluster.peers.len()).filter(|&it| it != index) {
-        let status = cluster.peers[other_index].client().get_status().await?;
-        slices.push((other_index, status.slice));
-    }
     let churn = async {
-        for failing_index in select_failing_peers(&slices) {
+        let other_indices = (WRITING_PEER_COUNT..).filter(|&it| it != index);
+        for failing_index in other_indices.take(CHURN_PEER_COUNT) {
             cluster.peers[failing_index].kill();
         }
         cluster.add_peers(CHURN_PEER_COUNT).await
@@ -192,13 +173,5 @@ mod tests {
         assert_eq!(select_returning_peer(&slice_lengths), 15);
         slice_lengths[8] = RING_LENGTH / 4;
         assert_eq!(select_returning_peer(&slice_lengths), 8);
-    }
-
-    #[test]
-    fn failing_peers_share_no_address_if_two_candidates_do_not() {
-        let slices = [(4, 0), (5, 50), (7, 90), (8, 120)];
-        let slices = slices.map(|(index, start)| (index, AddressRange::new(start, 100)));
-        assert_eq!(select_failing_peers(&slices), [4, 8]);
-        assert_eq!(select_failing_peers(&slices[..3]), [4, 7]);
     }
 }

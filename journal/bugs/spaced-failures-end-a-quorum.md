@@ -1,0 +1,12 @@
+# Failures 20 s apart ended a quorum
+
+**Found by** the quorum tester, a model, among 20 real peers with replication 5.
+
+**Cause.** Only a holder can replace a voter, and slices grew 30 s after a failure was detected. When the next failure left 3 holders, a second timer suspended that repair for 20 s.
+
+**Fix.** An address with fewer than 6 holders is repaired after 10 s, unless a mass loss or a missing quorum suggests a partition. The second timer starts at 4 holders, so a worse shortage does not restart it. With its 20 s, simulated seed 17 still failed, so it is 10 s too without those signs.
+Growing at once was not built: a partition begins with single suspicions, and its smaller side would copy in vain.
+
+**Tests.** `failures_that_are_20_s_apart_end_no_quorum_with_replication_5` and `test_quorum_survives_failures_that_are_20_s_apart`.
+
+**Cost.** With replication 5 or 6, an absence of 10 s instead of 30 s makes neighbors copy the peer's records.
