@@ -13,6 +13,6 @@ It stays due until an import has a new row that neither corrects nor copies a re
 
 **Cost.** On a second computer, the first appended row of each dataset asks once, also if the unedited file was imported before. Two computers that take turns with one file ask whenever an import has both the other's rows and new ones.
 
-**Tests.** `older_copy_does_not_end_the_question_about_last_rows_on_a_second_computer`, `new_source_asks_about_a_withheld_row_on_a_second_computer` and `restored_data_directory_asks_about_the_last_rows_of_a_later_import`.
+**Tests.** `older_copy_does_not_end_the_question_about_last_rows_on_a_second_computer`, `new_source_asks_about_a_withheld_row_on_a_second_computer`, `stdin_with_a_new_source_asks_once_about_a_withheld_row_on_a_second_computer` and `restored_data_directory_asks_about_the_last_rows_of_a_later_import`.
 
-**Open.** Stdin stores no answer, so with the newest row first it asks at every import: `known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer`. For the same reason it does not ask under a new source.
+**Open.** Stdin stores no answer, so with the newest row first it asks at every import: `known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer`.

@@ -204,26 +204,34 @@ impl Comparison<'_> {
         };
         let examples = missing_rows.iter().filter_map(describe_row);
         plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
-        // Stdin adopts no record, and would always ask about the rows of `lumen put` on the only computer.
-        let dataset = self.settings.dataset.as_ref();
-        let may_ask = dataset.is_some() || is_author_key_imported(&self.datasets.data_directory)?;
-        let is_first_import = self.settings.get_stored_dataset().is_none();
-        let has_unknown_original = has_unlogged_original
-            || self.datasets.iter_datasets().any(|original| {
-                let mut groups = plan.copied_groups.iter();
-                original.has_unknown_options && groups.any(|group| group.0 == original.tag)
-            });
-        plan.has_unknown_options = dataset.is_some_and(|dataset| {
-            dataset.has_unknown_options || is_first_import && has_unknown_original
-        }) || may_ask
-            && !plan.unlogged_rows.is_empty()
-            && self.find_earlier_version(&plan)?.is_none();
+        plan.has_unknown_options = self.has_unknown_options(&plan, has_unlogged_original)?;
         if plan.has_unknown_options {
             plan.unseen_indexes = self.list_unseen_rows(&published, &plan);
         }
         plan.review = self.review_withheld_rows(&public_ids, &published.withdrawn_ids, &plan);
         plan.needs_all_records |= plan.review.has_short_key_match;
         Ok(plan)
+    }
+
+    /// See [`ImportPlan::has_unknown_options`]. `has_unlogged_original` says that the file copies unlogged records
+    /// of another source. Blocks.
+    fn has_unknown_options(&self, plan: &ImportPlan, has_unlogged_original: bool) -> Result<bool> {
+        let is_first_import = match &self.settings.dataset {
+            Some(dataset) if dataset.has_unknown_options => return Ok(true),
+            Some(_) => self.settings.get_stored_dataset().is_none(),
+            None if is_author_key_imported(&self.datasets.data_directory)? => {
+                plan.new_indexes.len() == self.identities.len()
+            }
+            // Stdin adopts no record, and would always ask about the rows of `lumen put` on the only computer.
+            None => return Ok(false),
+        };
+        let has_unknown_original = has_unlogged_original
+            || self.datasets.iter_datasets().any(|original| {
+                let mut groups = plan.copied_groups.iter();
+                original.has_unknown_options && groups.any(|group| group.0 == original.tag)
+            });
+        Ok(is_first_import && has_unknown_original
+            || !plan.unlogged_rows.is_empty() && self.find_earlier_version(plan)?.is_none())
     }
 
     /// See [`ImportPlan::unseen_indexes`].

@@ -787,12 +787,14 @@ fn known_issue_edited_private_row_with_a_short_public_key_is_reported_as_dropped
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "is_complete: true")]
-fn known_issue_stdin_with_a_new_source_publishes_a_withheld_row_on_a_second_computer() {
+fn stdin_with_a_new_source_asks_once_about_a_withheld_row_on_a_second_computer() {
     let (_, mut peer) = create_peers().unwrap().swap_remove(0);
     peer.restore_key().unwrap();
     lumen_client::data_directory::mark_author_key_imported(peer.directory.path()).unwrap();
     let stream = tempfile::tempfile().unwrap();
     let path = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&stream));
-    peer.assert_question(&format!("{path} --source laptop"), TABLE, "withheld");
+    let command = format!("{path} --source laptop");
+    peer.assert_question(&command, TABLE, "withheld 1 row (line 5)");
+    peer.assert_counts(&format!("{command} --forget withheld-rows"), TABLE, [4, 0]);
+    peer.assert_counts(&command, format!("{TABLE}Wren,2024-05-05,1,\n"), [1, 0]);
 }

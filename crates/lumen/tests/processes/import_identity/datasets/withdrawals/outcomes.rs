@@ -287,6 +287,11 @@ async fn only_its_own_source_continues_an_unfinished_replacement() -> Result<()>
 #[tokio::test]
 async fn dataset_is_not_reported_as_withdrawn_while_its_pending_records_can_return() -> Result<()> {
     let mut importer = Importer::start().await?;
+    // The founder starts as the sole voter, whose lost log would end the quorum.
+    for peer in &importer.cluster.peers {
+        peer.wait_for_status(TIMEOUT, |status| status.min_voter_count >= 4)
+            .await?;
+    }
     importer.run_command(0, "pause");
     assert_failure(&mut importer.build_import("a.csv", TABLE), 4, "pending");
     importer.cluster.peers[0].terminate().await?;
