@@ -25,9 +25,10 @@ connection per 10 minutes. While it has an introducer, it counts as behind NAT i
 `peer_behind_an_address_restricted_firewall_keeps_its_relay`. I first required it of every global address. That delayed every public peer, failed three tests of
 reachability and traffic, and would demote every server whose TCP port is closed.
 
-**Open.** Without `--relay`, such a firewall still passes for public: `known_issue_address_restricted_firewall_without_a_relay_passes_for_public`. So does an address-restricted NAT while the peer has
-no introducer.
-
 **Measured cost** (a later network tester, real processes). A public server with `--relay` counts as behind NAT if its relay and all other peers run 0.2.0, which performs
 no TCP dial-back, or if its TCP port is filtered (2 of 2 runs each). When the relay fails, misses at peers behind symmetric NATs are `unavailable` for 8 to 9 s, and
 the server then becomes public. Without `--relay`, with upgraded peers, or before the fix, it is public and there is no outage.
+
+**Since then,** [every global address needs the second proof](../proof-of-reachability.md), and a datagram of a new contact can replace the TCP dial-back. That fixed the firewall without `--relay`:
+`peer_behind_an_address_restricted_firewall_is_not_public_without_a_relay`. A server with a closed TCP port becomes public at such a datagram, with or without a relay:
+`peer_with_a_closed_tcp_port_is_public_after_a_datagram_of_a_new_contact`. Until then the outage above remains.

@@ -29,3 +29,7 @@ enable them until a whole probe passes (arithmetic). A join and 100 records take
 
 **Follow-up.** The third network tester, a model, found that a peer never joined at an MTU of 576, because only packets over 1,000 B started a probe. Every packet that
 may need fragments counts: `packets_just_above_the_smallest_mtu_start_a_probe`. A link also keeps its fragments if its peer is downgraded to 0.2.0, which is not supported.
+
+**A shrinking MTU** failed requests for up to a minute, the interval of probes. Only the requester notices that a large response or a forwarded packet is lost, so after 2 unanswered transmissions it
+sends `SuspectMtu` to the peer and its forwarder. Each probes the links of that route that have carried a large packet, with a control ping from the first probe on. A shorter interval for all links would have added up to 17% to a link with
+one large packet per second (arithmetic). The test is `requests_succeed_within_10_seconds_after_the_mtu_has_shrunk`. The cost is one or two packets of about 75 B with the second retransmission, and at most one probe per link and 5 s.

@@ -1,7 +1,7 @@
 //! The service of a public peer or a relay: it admits clients and forwards packets, within limits.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -91,8 +91,8 @@ struct ForwardingClient {
 pub(super) struct Forwarder {
     limits: ForwardingLimits,
     total_debt: Debt,
-    /// A replay from another address has its own debt.
-    peer_debts: LruTable<(PeerId, IpAddr), Debt>,
+    /// By sender, and by whether its link is validated. So replays from other addresses have their own debt.
+    peer_debts: LruTable<(PeerId, bool), Debt>,
     clients: BTreeMap<PeerId, ForwardingClient>,
 }
 
@@ -128,7 +128,7 @@ impl Forwarder {
     fn try_charge(
         &mut self,
         now: Instant,
-        source: (PeerId, IpAddr),
+        source: (PeerId, bool),
         bytes: usize,
         is_quic: bool,
     ) -> bool {
@@ -162,6 +162,7 @@ impl Router {
     pub(super) fn register_client(&mut self, now: Instant, peer_id: PeerId) -> Option<bool> {
         match self.measurement.is_public {
             _ if self.is_relay => Some(true),
+            _ if self.links.tcp_fallbacks.is_blocked_beyond_site() => None,
             Some(false) if self.measurement.has_udp_dial_back() => {
                 (self.forwarder.register_client(now, peer_id)).map(|_| true)
             }
@@ -188,8 +189,8 @@ impl Router {
         let expected = compute_forward_proof(&self.secret?, peer_ids, target, inner);
         are_tokens_equal(proof, expected).then_some(())?;
         self.admit_copy(now, sender_id, link, proof)?;
-        let source = (sender_id, link.remote_address().ip());
         self.record_link_arrival(now, link, sender_id, byte_count);
+        let source = (sender_id, self.links.is_validated(link));
         self.record_arrival(now, sender_id, Route::Direct(link));
         if is_quic {
             self.challenge_link(now, link);
@@ -207,10 +208,11 @@ impl Router {
         Some(())
     }
 
-    /// Pings a public peer for a client. Packets to it wait until it has answered.
+    /// Pings a public peer for `client_id`. Packets to it wait until it has answered.
     pub(super) fn handle_introduction(
         &mut self,
         now: Instant,
+        client_id: PeerId,
         peer_id: PeerId,
         address: SocketAddr,
     ) {
@@ -218,6 +220,7 @@ impl Router {
         if self.links.is_available_to(link, peer_id)
             && !self.is_relay
             && self.get_route(now, peer_id).is_none()
+            && self.admit_introduction(now, client_id)
         {
             self.links.insert_link(now, link, peer_id, 0);
             self.record_arrival(now, peer_id, Route::Direct(link));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::packet::{
@@ -11,7 +12,9 @@ use super::packet::{
     are_tokens_equal,
 };
 use super::routes::AttemptBackoff;
-use super::{Link, MAX_PACKET_BYTES, RESPONSE_TIMEOUT, Router, Transmit};
+use super::{
+    Link, MAX_PACKET_BYTES, RESPONSE_TIMEOUT, Route, Router, ShortPeerId, Transmit, Trust,
+};
 use crate::RetryClass;
 
 /// The UDP payload of an IPv4 packet of 576 bytes.
@@ -26,6 +29,10 @@ const PACKETS_PER_PROBE: u8 = 8;
 const MIN_LOST_PROBES: u8 = 2;
 /// The minimum time from an answered probe to the next one.
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
+/// The same for a link on which packets seem to be lost.
+const SUSPICION_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The links of a route are suspected after this many unanswered transmissions.
+const SUSPICION_UNANSWERED_COUNT: u32 = 2;
 
 /// What is known about the MTU of one link, in the sending direction.
 #[derive(Default)]
@@ -35,6 +42,10 @@ pub(super) struct MtuState {
     /// The large packets since the latest answered probe.
     large_packet_count: u8,
     backoff: AttemptBackoff,
+    /// When a probe was last answered.
+    answered_at: Option<Instant>,
+    /// Whether large packets seem to be lost, so that the first probe already counts as a repetition.
+    is_suspected: bool,
     /// The token of all probes until one is answered, however late.
     probe_token: Option<RouterToken>,
     /// The token of the small ping after the latest probe.
@@ -43,6 +54,11 @@ pub(super) struct MtuState {
 }
 
 impl MtuState {
+    /// Lets the next large packets start a probe.
+    pub fn expire_result(&mut self) {
+        self.backoff = AttemptBackoff::default();
+    }
+
     fn needs_fragments(&self) -> bool {
         self.lost_probe_count >= MIN_LOST_PROBES
     }
@@ -144,11 +160,65 @@ impl Router {
         }
     }
 
+    /// Lets both ends of each link of the route to `peer_id` probe its MTU, which may have shrunk.
+    /// Only the requester notices the loss of a large response or of a forwarded packet.
+    pub(super) fn report_silence(&mut self, now: Instant, peer_id: PeerId, unanswered_count: u32) {
+        if !self.fragmentation.is_enabled
+            || unanswered_count != SUSPICION_UNANSWERED_COUNT
+            || self.retry_budget.is_overloaded(now)
+        {
+            return;
+        }
+        let Some(route) = self.get_route(now, peer_id) else {
+            return;
+        };
+        self.suspect_mtu(now, route.link());
+        let frames = [RouterFrame::SuspectMtu { target: None }];
+        self.send_frames(now, peer_id, route, Trust::Source, &frames);
+        if let Route::Forwarded { forwarder_id, link } = route {
+            let target = Some(peer_id.into());
+            let frames = [RouterFrame::SuspectMtu { target }];
+            self.send_frames(
+                now,
+                forwarder_id,
+                Route::Direct(link),
+                Trust::Source,
+                &frames,
+            );
+        }
+    }
+
+    pub(super) fn handle_mtu_suspicion(
+        &mut self,
+        now: Instant,
+        link: Link,
+        target: Option<ShortPeerId>,
+    ) {
+        self.suspect_mtu(now, link);
+        if let Some(Route::Direct(link)) = target.and_then(|target| self.get_route(now, target)) {
+            self.suspect_mtu(now, link);
+        }
+    }
+
+    /// Probes `link` at once if it has carried a large packet since its latest answered probe.
+    fn suspect_mtu(&mut self, now: Instant, link: Link) {
+        if let Some(state) = self.links.get_mtu_state(link)
+            && state.large_packet_count > 0
+            && state.probe_token.is_none()
+            && (state.answered_at).is_none_or(|time| now - time >= SUSPICION_PROBE_INTERVAL)
+            && !self.retry_budget.is_overloaded(now)
+        {
+            state.expire_result();
+            (state.is_suspected, state.large_packet_count) = (true, PACKETS_PER_PROBE);
+            self.probe_mtu(now, link);
+        }
+    }
+
     /// Sends a ping of [`MAX_PACKET_BYTES`] on `link` if one is due. A small ping follows each repetition,
-    /// because a queue delays both alike. Only an arrival on `link` causes this call, so a dead link gets no probes.
+    /// because a queue delays both alike. Only an arrival on `link` causes a repetition, so a dead link gets one probe at most.
     pub(super) fn probe_mtu(&mut self, now: Instant, link: Link) -> Option<()> {
         let state = self.links.get_mtu_state(link)?;
-        let is_repetition = state.probe_token.is_some();
+        let is_repetition = state.probe_token.is_some() || state.is_suspected;
         (state.large_packet_count >= PACKETS_PER_PROBE
             && state.backoff.is_due(now)
             && (is_repetition || !self.retry_budget.is_overloaded(now)))
@@ -157,7 +227,8 @@ impl Router {
             self.challenge_link(now, link);
             return None;
         }
-        let (peer_id, new_token) = (self.links.get_peer_id(link)?, self.generate_random());
+        let peer_id = self.links.get_peer_id(link)?;
+        let [new_token, control_token] = [(); 2].map(|()| self.generate_random());
         let state = self.links.get_mtu_state(link)?;
         let budget = (&*self.retry_budget, RetryClass::Foreground);
         (state
@@ -165,7 +236,7 @@ impl Router {
             .try_start_budgeted_attempt(now, RESPONSE_TIMEOUT, budget))
         .then_some(())?;
         let token = *state.probe_token.get_or_insert(new_token);
-        state.control_token = (is_repetition && !state.needs_fragments()).then_some(new_token);
+        state.control_token = (is_repetition && !state.needs_fragments()).then_some(control_token);
         let control_ping = state.control_token.map(|token| RouterFrame::Ping { token });
         let mut probe = RouterFrame::Ping { token }.encode();
         // Each zero is an empty frame, which the receiver skips.
@@ -187,6 +258,7 @@ impl Router {
         if state.probe_token.take_if(is_answered).is_some() {
             *state = MtuState {
                 next_packet_id: state.next_packet_id,
+                answered_at: Some(now),
                 ..MtuState::default()
             };
             state.backoff.next_attempt_at = Some(now + PROBE_INTERVAL);

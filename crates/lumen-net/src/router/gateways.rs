@@ -3,6 +3,7 @@
 //! Its gateway is one of its own introducers, which it asks to contact the other peer and to forward.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use lumen_core::PeerId;
 use tokio::time::Instant;
@@ -13,7 +14,22 @@ use super::routes::PeerRoutes;
 use super::{Link, Route, Router, Trust};
 use crate::{Introducer, PeerAddress};
 
+/// Each introduction costs a key derivation and packets to addresses that its client names, so each
+/// client gets one per interval. The burst covers the contact of a whole neighborhood after a start.
+const INTRODUCTION_INTERVAL: Duration = Duration::from_millis(50);
+const INTRODUCTION_BURST: Duration = INTRODUCTION_INTERVAL.saturating_mul(128);
+
 impl Router {
+    /// Counts an introduction for `client_id`, unless that is over its limit.
+    pub(super) fn admit_introduction(&mut self, now: Instant, client_id: PeerId) -> bool {
+        let busy_until = &mut self.get_peer(now, client_id).introductions_until;
+        let is_admitted = *busy_until < now + INTRODUCTION_BURST;
+        if is_admitted {
+            *busy_until = now.max(*busy_until) + INTRODUCTION_INTERVAL;
+        }
+        is_admitted
+    }
+
     pub(super) fn can_send_to(&self, address: SocketAddr) -> bool {
         self.measurement.has_family(address)
             && !(address.is_ipv4() && self.measurement.is_ipv6_only())
@@ -121,10 +137,13 @@ impl Router {
     pub(super) fn handle_client_introduction(
         &mut self,
         now: Instant,
+        client_id: PeerId,
         peer_id: PeerId,
         introducers: &[Introducer],
     ) {
         if matches!(self.get_route(now, peer_id), Some(Route::Direct(_)))
+            || !self.is_requested_punch_due(now, peer_id)
+            || !self.admit_introduction(now, client_id)
             || !self.start_requested_punch(now, peer_id)
         {
             return;

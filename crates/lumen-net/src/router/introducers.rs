@@ -333,6 +333,7 @@ impl Router {
         registration.sent_at = now;
         registration.unanswered_since.get_or_insert(now);
         registration.backoff.next_attempt_at = None;
+        let unanswered_count = registration.backoff.attempt_count;
         let timeout = registration.get_response_timeout();
         registration.backoff.try_start_attempt(now, timeout);
         let introducer @ Introducer {
@@ -347,6 +348,7 @@ impl Router {
         {
             self.send_registration_frames(now, peer_id, link);
         }
+        self.probe_silent_hop(now, peer_id, link, unanswered_count);
         if !link.is_udp() {
             self.send_direct_ping(now, peer_id, Link::Udp(socket_address));
         }

@@ -12,6 +12,7 @@ use super::fragments::MtuState;
 use super::packet::{RouterFrame, RouterToken, are_tokens_equal, compute_token};
 use super::routes::{AttemptBackoff, ROUTE_LIFETIME};
 use super::table::LruTable;
+use super::tcp_fallback::TcpFallbacks;
 use super::{RESPONSE_TIMEOUT, Route, Router, Transmit};
 use crate::RetryClass;
 
@@ -28,7 +29,7 @@ const MAX_POSTPONED_PACKETS: usize = 2048;
 /// How long a packet waits for the validation of its link.
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this long without an incoming datagram, UDP may be blocked.
-const UDP_SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const UDP_SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// While UDP may be blocked, a packet is repeated over TCP after this long without any datagram.
 const TCP_FALLBACK_DELAY: Duration = Duration::from_millis(150);
 /// The same for the first contact, whose silence alone more likely means that it is overloaded.
@@ -77,7 +78,8 @@ struct LinkState {
     /// The sender of the latest authenticated packet.
     peer_id: PeerId,
     is_validated: bool,
-    has_received_packet: bool,
+    /// The time of the latest authenticated packet.
+    received_at: Option<Instant>,
     /// Whether packets of other peers than `peer_id` have arrived, whose routes may use the link.
     is_shared: bool,
     /// The bytes that may be sent before validation.
@@ -106,6 +108,7 @@ pub(super) struct LinkTable {
     fallback_packets: VecDeque<(Instant, Transmit)>,
     /// Indexed by [`is_local_address`].
     udp_states: [UdpState; 2],
+    pub tcp_fallbacks: TcpFallbacks,
     /// The previous process found UDP blocked, and no datagram has arrived since.
     pub expects_blocked_udp: bool,
 }
@@ -125,6 +128,7 @@ impl LinkTable {
             unvalidated_packets: VecDeque::new(),
             fallback_packets: VecDeque::new(),
             udp_states: Default::default(),
+            tcp_fallbacks: TcpFallbacks::new(None),
             expects_blocked_udp: false,
         }
     }
@@ -138,7 +142,11 @@ impl LinkTable {
     }
 
     pub fn has_received_packet(&self, link: Link) -> bool {
-        (self.states.get(&link)).is_some_and(|state| state.has_received_packet)
+        self.get_arrival_time(link).is_some()
+    }
+
+    pub fn get_arrival_time(&self, link: Link) -> Option<Instant> {
+        self.states.get(&link)?.received_at
     }
 
     pub fn get_mtu_state(&mut self, link: Link) -> Option<&mut MtuState> {
@@ -179,7 +187,7 @@ impl LinkTable {
     /// Records `byte_count` bytes from `link`, which may be none.
     pub fn insert_link(&mut self, now: Instant, link: Link, peer_id: PeerId, byte_count: usize) {
         let state = self.get_or_insert(now, link, peer_id);
-        state.has_received_packet |= byte_count > 0;
+        state.received_at = (byte_count > 0).then_some(now).or(state.received_at);
         state.allowance_bytes += (AMPLIFICATION_FACTOR * byte_count) as i64;
     }
 
@@ -188,7 +196,7 @@ impl LinkTable {
             peer_id,
             // Anyone can replay a packet over a new incoming connection.
             is_validated: matches!(link, Link::TcpOutgoing(_)),
-            has_received_packet: false,
+            received_at: None,
             is_shared: false,
             allowance_bytes: 0,
             challenge_backoff: AttemptBackoff::default(),
@@ -217,6 +225,9 @@ impl LinkTable {
 
     /// Returns the link's peer, and whether routes to others may use it too.
     pub fn remove_link(&mut self, link: Link) -> Option<(PeerId, bool)> {
+        if let Link::TcpOutgoing(address) = link {
+            self.tcp_fallbacks.record_closed_connection(address);
+        }
         (self.states.remove(&link)).map(|state| (state.peer_id, state.is_shared))
     }
 
@@ -233,8 +244,17 @@ impl LinkTable {
                 self.expects_blocked_udp &= is_local;
                 (self.fallback_packets)
                     .retain(|(_, other)| is_local_address(other.link.remote_address()) != is_local);
+                (self.tcp_fallbacks).record_datagram(now, link.remote_address());
             }
-            Link::TcpOutgoing(_) => state.is_blocked |= state.is_suspected,
+            Link::TcpOutgoing(address) => {
+                state.is_blocked |= state.is_suspected;
+                // Such a destination gets no more datagrams whose repetition would raise the suspicion.
+                if self.tcp_fallbacks.record_tcp_answer(now, address)
+                    && self.is_udp_in_doubt(now, address)
+                {
+                    self.get_udp_state(address).is_blocked = true;
+                }
+            }
             _ => {}
         }
     }
@@ -250,6 +270,19 @@ impl LinkTable {
         }
     }
 
+    /// Forgets which destinations lack UDP, and probes the MTU of each link again.
+    pub fn handle_network_change(&mut self) {
+        self.suspect_udp();
+        self.tcp_fallbacks = TcpFallbacks::new(self.tcp_fallbacks.own_address);
+        (self.states.values_mut()).for_each(|state| state.mtu.expire_result());
+    }
+
+    /// Whether no address like `address`, local or global, has recently sent a datagram.
+    pub fn is_udp_in_doubt(&self, now: Instant, address: SocketAddr) -> bool {
+        (self.udp_states[usize::from(is_local_address(address))].received_at)
+            .is_none_or(|time| now - time >= UDP_SILENCE_TIMEOUT)
+    }
+
     /// Whether a datagram from outside the own site has arrived since UDP was last in doubt.
     pub fn has_received_datagram(&self) -> bool {
         self.udp_states[0].received_at.is_some()
@@ -257,12 +290,16 @@ impl LinkTable {
 
     pub fn is_udp_blocked(&self) -> bool {
         let [global, local] = self.udp_states;
-        global.is_blocked || (local.is_blocked && global.received_at.is_none())
+        global.is_blocked
+            || self.tcp_fallbacks.is_blocked_beyond_site()
+            || (local.is_blocked && global.received_at.is_none())
     }
 
     /// The link on which to contact a public peer or a relay.
     pub fn select_link(&self, address: SocketAddr) -> Link {
-        match self.udp_states[usize::from(is_local_address(address))].is_blocked {
+        match self.udp_states[usize::from(is_local_address(address))].is_blocked
+            || self.tcp_fallbacks.needs_tcp(address)
+        {
             true => Link::TcpOutgoing(address),
             false => Link::Udp(address),
         }
@@ -282,8 +319,7 @@ impl Router {
         is_first_contact: bool,
     ) {
         if let Link::Udp(address) = transmit.link
-            && (self.links.get_udp_state(address).received_at)
-                .is_none_or(|time| now - time >= UDP_SILENCE_TIMEOUT)
+            && self.links.is_udp_in_doubt(now, address)
         {
             let copy = Transmit {
                 link: Link::TcpOutgoing(address),

@@ -2,7 +2,10 @@
 //!
 //! The protocol is specified in `docs/protocol/reachability.md`.
 
+mod contacted_ips;
+mod dial_backs;
 mod direct_replies;
+mod distance;
 mod first_contact;
 mod forwarding;
 mod fragments;
@@ -19,6 +22,7 @@ mod replays;
 mod routes;
 mod sending;
 mod table;
+mod tcp_fallback;
 mod versions;
 
 use std::collections::VecDeque;
@@ -29,6 +33,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
+use self::contacted_ips::ContactedIps;
 use self::first_contact::FirstContact;
 use self::forwarding::Forwarder;
 pub use self::forwarding::ForwardingLimits;
@@ -129,6 +134,9 @@ pub struct Router {
     forwarder_moved_at: Instant,
     first_contact: FirstContact,
     measurement: AddressMeasurement,
+    contacted_ips: ContactedIps,
+    /// When the dial-backs for other peers are back within their rate.
+    dial_backs_until: Instant,
     introducers: Introducers,
     relays: Relays,
     forwarder: Forwarder,
@@ -161,6 +169,8 @@ impl Router {
             forwarder_moved_at: now,
             first_contact: FirstContact::default(),
             measurement,
+            contacted_ips: ContactedIps::new(now),
+            dial_backs_until: now,
             introducers: Introducers::default(),
             relays: Relays::default(),
             forwarder: Forwarder::new(now, options.forwarding_limits),
@@ -218,8 +228,7 @@ impl Router {
             _ if self.links.is_udp_blocked() => Reachability::TcpOnly,
             Some(true) if self.has_required_introducer() => Reachability::BehindNat,
             Some(true) => Reachability::Public,
-            // The port may be forwarded only for UDP, or the observers may lack the TCP dial-back.
-            // Then this peer may be the network's only possible introducer.
+            // The port may be open only for UDP. Then this peer may be the network's only possible introducer.
             Some(false)
                 if self.measurement.has_udp_dial_back() && !self.has_required_introducer() =>
             {
@@ -247,7 +256,7 @@ impl Router {
         self.peers
             .values_mut()
             .for_each(|peer| peer.reset_route_if(|_| true));
-        self.links.suspect_udp();
+        self.links.handle_network_change();
         self.measurement.handle_network_change();
         self.restart_registrations(now);
     }
@@ -261,6 +270,7 @@ impl Router {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let times = [
             self.links.get_next_timeout(),
+            self.links.tcp_fallbacks.get_next_timeout(),
             self.first_contact.get_next_timeout(),
             self.measurement.next_request_at,
             self.introducers.next_maintenance_at,
@@ -274,6 +284,7 @@ impl Router {
     pub fn handle_timeout(&mut self, now: Instant) {
         let is_due = |time: Option<Instant>| time.is_some_and(|time| now >= time);
         self.send_fallback_packets(now);
+        self.send_fallback_pings(now);
         if is_due(self.first_contact.get_next_timeout()) {
             self.end_exemption(now);
         }

@@ -218,7 +218,7 @@ pub(super) enum RouterFrame<'a> {
     },
     Pong {
         token: RouterToken,
-        /// The source of the ping, if that came directly over UDP.
+        /// The source of the ping, if that came directly over UDP or an incoming connection.
         observed_address: Option<SocketAddr>,
     },
     /// Asks for a ping to each of the sender's addresses.
@@ -271,6 +271,15 @@ pub(super) enum RouterFrame<'a> {
     },
     /// Follows the [`Self::Datagram`] of a forwarded request.
     OfferRoute(RouteOffer),
+    /// Directs the dial-backs that this packet requests to `port` at the IP address of its source.
+    DialBackPort {
+        port: u16,
+    },
+    /// Retransmissions stay unanswered. Asks for a probe of the MTU of the link of this packet.
+    SuspectMtu {
+        /// Asks a forwarder to probe its link to that peer too.
+        target: Option<ShortPeerId>,
+    },
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

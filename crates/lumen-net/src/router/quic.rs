@@ -135,6 +135,9 @@ impl Router {
                 routes.retain(|(other, _)| *other != route);
                 routes.push((route, Trust::Advertised));
             }
+            let unanswered_count = self.get_peer(now, peer_id).probe_backoff.attempt_count - 1;
+            self.probe_first_hops(now, peer_id, unanswered_count, &routes);
+            self.report_silence(now, peer_id, unanswered_count);
             for route in routes {
                 let ping = self.create_ping(now, peer_id, route.0);
                 self.send_with_traversal(now, peer_id, route, vec![ping]);

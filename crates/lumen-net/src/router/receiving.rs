@@ -3,6 +3,7 @@
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
+use super::dial_backs::get_dial_back_address;
 use super::packet::{HEADER_BYTES, RouterFrame, RouterPacket, are_tokens_equal, decode_frames};
 use super::{CipherContext, Link, MAX_PACKET_BYTES, Received, Route, Router, Trust, WIRE_VERSION};
 use crate::Datagram;
@@ -68,6 +69,15 @@ impl Router {
         self.links.insert_link(now, link, peer_id, bytes);
         self.links.record_activity(now, link);
         self.first_contact.record_arrival(now);
+        self.record_source(now, link);
+    }
+
+    fn record_source(&mut self, now: Instant, link: Link) {
+        if let Link::Udp(source) = link
+            && self.contacted_ips.insert_source(now, source.ip())
+        {
+            self.measurement.record_unsolicited_datagram(now, source);
+        }
     }
 
     fn handle_quic<'a>(
@@ -139,8 +149,10 @@ impl Router {
         ] = frames[..]
         {
             // Its source only sends, so it is no route.
-            self.measurement
-                .handle_dial_back(now, route, token, socket_address);
+            if let Route::Direct(link) = route {
+                self.record_source(now, link);
+                self.handle_dial_back(now, link, token, socket_address);
+            }
             return Some(Received::Control);
         }
         self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
@@ -190,7 +202,10 @@ impl Router {
                 }
                 (&RouterFrame::Ping { token }, _) => answers.push(RouterFrame::Pong {
                     token,
-                    observed_address: udp_source,
+                    observed_address: match route {
+                        Route::Direct(Link::TcpIncoming(source)) => Some(source),
+                        _ => udp_source,
+                    },
                 }),
                 (
                     &RouterFrame::Pong {
@@ -202,9 +217,15 @@ impl Router {
                     has_pong = true;
                     self.handle_probe_answer(now, link, token);
                     is_fresh = self.validate_link(now, sender_id, link, token);
-                    if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
-                        self.confirm_punched_hole(sender_id);
-                        self.handle_address_report(now, (sender_id, source), report);
+                    match (link, observed_address.filter(|_| is_fresh)) {
+                        (Link::Udp(source), Some(report)) => {
+                            self.confirm_punched_hole(sender_id);
+                            self.handle_address_report(now, (sender_id, source), report);
+                        }
+                        (Link::TcpOutgoing(_), Some(report)) => {
+                            answers.extend(self.handle_tcp_report(now, sender_id, report.ip()));
+                        }
+                        _ => {}
                     }
                 }
                 (RouterFrame::Punch { socket_addresses }, _)
@@ -238,11 +259,15 @@ impl Router {
                         token,
                         allows_delegation,
                     },
-                    Route::Direct(Link::Udp(source)),
+                    Route::Direct(link @ Link::Udp(source)),
                 ) => {
+                    // A dial-back over TCP needs a validated link. Other senders are challenged below.
+                    if self.first_contact.is_exempt(sender_id) {
+                        self.challenge_link(now, link);
+                    }
                     self.handle_dial_back_request(
                         now,
-                        (sender_id, source),
+                        (sender_id, get_dial_back_address(source, frames)),
                         token,
                         allows_delegation,
                     );
@@ -251,7 +276,8 @@ impl Router {
                     &RouterFrame::RequestTcpDialBack { token },
                     Route::Direct(link @ Link::Udp(source)),
                 ) if self.links.is_validated(link) => {
-                    self.send_dial_back(now, sender_id, Link::TcpOutgoing(source), token);
+                    let address = get_dial_back_address(source, frames);
+                    self.send_dial_back(now, sender_id, Link::TcpOutgoing(address), token);
                 }
                 (
                     RouterFrame::IntroduceClient {
@@ -260,7 +286,7 @@ impl Router {
                     },
                     _,
                 ) if is_member => {
-                    self.handle_client_introduction(now, *peer_id, introducers);
+                    self.handle_client_introduction(now, sender_id, *peer_id, introducers);
                 }
                 (
                     &RouterFrame::DelegateDialBack {
@@ -279,7 +305,10 @@ impl Router {
                     },
                     _,
                 ) if is_member => {
-                    self.handle_introduction(now, peer_id, socket_address);
+                    self.handle_introduction(now, sender_id, peer_id, socket_address);
+                }
+                (&RouterFrame::SuspectMtu { target }, _) => {
+                    self.handle_mtu_suspicion(now, route.link(), target);
                 }
                 // A forwarder that has yet to answer a ping may be an outsider with a replay.
                 (RouterFrame::SelectForwarder, Route::Forwarded { link, .. })

@@ -210,7 +210,14 @@ impl Router {
         let proof = compute_query_proof(&self.relays.relays[relay_index].secret, self.local_id);
         let packet = encode_relay_query(proof.into(), self.local_id);
         let link = self.links.select_link(address);
-        self.send_to_advertised(now, Transmit { link, packet }, false);
+        let unanswered_count = (self.relays.relays[relay_index].query_backoff)
+            .map_or(0, |backoff| backoff.attempt_count.saturating_sub(1));
+        let fallback_link = (self.start_silence_probe(now, link, unanswered_count))
+            .then_some(Link::TcpOutgoing(address));
+        for link in std::iter::once(link).chain(fallback_link) {
+            let packet = packet.clone();
+            self.send_to_advertised(now, Transmit { link, packet }, false);
+        }
     }
 
     pub(super) fn query_relays(&mut self, now: Instant) {

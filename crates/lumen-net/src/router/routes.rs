@@ -139,6 +139,8 @@ pub(super) struct PeerRoutes {
     pub unconfirmed_hole_count: Option<u8>,
     /// When the peer's next request for hole punching is served.
     next_requested_punch_at: Instant,
+    /// When the introductions that the peer has requested are back within their rate.
+    pub introductions_until: Instant,
     /// The bytes of hole punching that are not yet attributed to a datagram; `None` outside one.
     pub traversal_bytes: Option<u64>,
     /// What forwarding and probing have added to the bytes of QUIC packets.
@@ -205,6 +207,7 @@ impl Router {
             forwarded_bytes: 0,
             unconfirmed_hole_count: None,
             next_requested_punch_at: now,
+            introductions_until: now,
             traversal_bytes: None,
             quic_overhead: Traffic::default(),
         })
@@ -525,6 +528,11 @@ impl Router {
         })
     }
 
+    /// Whether [`Self::start_requested_punch`] would succeed.
+    pub(super) fn is_requested_punch_due(&self, now: Instant, peer_id: PeerId) -> bool {
+        (self.peers.get(&peer_id.into())).is_none_or(|peer| now >= peer.next_requested_punch_at)
+    }
+
     /// Limits the rate of the pings that a peer, or a replay of its packet, can direct elsewhere.
     pub(super) fn start_requested_punch(&mut self, now: Instant, peer_id: PeerId) -> bool {
         let next_punch_at = &mut self.get_peer(now, peer_id).next_requested_punch_at;
@@ -579,7 +587,13 @@ impl Router {
         if attempt > 0 {
             self.request_client_introduction(now, peer_id);
         }
-        for route in self.select_routes(now, peer_id, attempt) {
+        let routes = self.select_routes(now, peer_id, attempt);
+        // A request on all routes is a single transmission, mostly to a peer that has left.
+        if attempt != Self::ALL_ROUTES_ATTEMPT {
+            self.probe_first_hops(now, peer_id, attempt, &routes);
+            self.report_silence(now, peer_id, attempt);
+        }
+        for route in routes {
             let traversal = match attempt {
                 0 => self.start_request_traversal(now, peer_id, route.0),
                 _ => self.start_traversal(now, peer_id, route.0),

@@ -144,6 +144,9 @@ impl Router {
         if self.is_forbidden_destination(transmit.link) {
             return;
         }
+        if let Link::Udp(address) = transmit.link {
+            self.contacted_ips.insert_ip(address.ip());
+        }
         if !self.admit_whole_packet(transmit.link, transmit.packet.len()) {
             return self.queue_fragments(transmit.link, &transmit.packet);
         }

@@ -1,6 +1,6 @@
 //! Routers on an in-memory packet network with latency, loss and NAT.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -19,6 +19,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub const LATENCY: Duration = Duration::from_millis(40);
 const MAPPING_TIMEOUT: Duration = Duration::from_secs(30);
 const PORT: u16 = 4711;
+/// The source port that a gateway gives to a new incoming flow which collides with a stale one.
+const REMAPPED_PORT: u16 = 4720;
+const DEFAULT_SUBNET: [u8; 3] = [198, 18, 0];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum HostKind {
@@ -30,8 +33,12 @@ pub enum HostKind {
     AddressRestricted,
     /// The same without NAT.
     AddressRestrictedFirewall,
+    /// Has no NAT, and admits new flows only from its own /24 subnet.
+    SiteFirewall,
     PortRestricted,
     Symmetric,
+    /// A symmetric NAT that forwards the listen port.
+    SymmetricWithForward,
     TcpOnly,
     /// Has only [`HostOptions::second_ip`].
     WithoutGateway,
@@ -42,6 +49,8 @@ pub struct HostOptions {
     pub kind: HostKind,
     pub limits: ForwardingLimits,
     pub is_relay: bool,
+    /// The first bytes of the public IP address, in place of [`DEFAULT_SUBNET`].
+    pub subnet: Option<[u8; 3]>,
     /// The address in a second network without filters, such as a LAN or IPv6.
     pub second_ip: Option<IpAddr>,
 }
@@ -83,18 +92,23 @@ impl PacketNetwork {
         *self.filter.lock() = Some(Box::new(filter));
     }
 
-    fn allocate_ip(&self, host: Weak<Host>) -> Ipv4Addr {
+    fn allocate_ip(&self, host: Weak<Host>, subnet: Option<[u8; 3]>) -> Ipv4Addr {
+        let [first, second, third] = subnet.unwrap_or(DEFAULT_SUBNET);
         let mut hosts = self.hosts.lock();
-        let ip = Ipv4Addr::from(u32::from(Ipv4Addr::new(198, 18, 0, 1)) + hosts.len() as u32);
+        let ip =
+            Ipv4Addr::from(u32::from(Ipv4Addr::new(first, second, third, 1)) + hosts.len() as u32);
         hosts.insert(ip, host);
         ip
     }
 
     pub fn add_host(self: &Arc<Self>, peer_id: PeerId, options: HostOptions) -> Arc<Host> {
         let host = Arc::new_cyclic(|host| {
-            let ip = self.allocate_ip(host.clone());
+            let ip = self.allocate_ip(host.clone(), options.subnet);
             let local_ip = match options.kind {
-                HostKind::Public | HostKind::PublicUdp | HostKind::AddressRestrictedFirewall => ip,
+                HostKind::Public
+                | HostKind::PublicUdp
+                | HostKind::AddressRestrictedFirewall
+                | HostKind::SiteFirewall => ip,
                 HostKind::WithoutGateway => Ipv4Addr::LOCALHOST,
                 _ => Ipv4Addr::new(192, 168, 1, 2),
             };
@@ -137,6 +151,8 @@ struct Gateway {
     mappings: BTreeMap<SocketAddr, (u16, Instant)>,
     /// When each outgoing TCP connection is established.
     connections: BTreeMap<SocketAddr, Instant>,
+    /// The remote addresses whose UDP flows keep a former IP address, so that their packets are lost.
+    stale_flows: BTreeSet<SocketAddr>,
 }
 
 impl Gateway {
@@ -146,6 +162,7 @@ impl Gateway {
             ip: (kind != HostKind::WithoutGateway).then_some(ip),
             mappings: BTreeMap::new(),
             connections: BTreeMap::new(),
+            stale_flows: BTreeSet::new(),
         }
     }
 
@@ -155,9 +172,12 @@ impl Gateway {
         let create_address = |port| SocketAddr::from((ip, port));
         let (source, departure) = match link {
             Link::Udp(_) | Link::SecondaryUdp(_) if self.kind == HostKind::TcpOnly => return None,
+            Link::Udp(remote) if self.stale_flows.contains(&remote) => return None,
             Link::Udp(remote) => {
                 let new_port = match self.kind {
-                    HostKind::Symmetric => 10_000 + self.mappings.len() as u16,
+                    HostKind::Symmetric | HostKind::SymmetricWithForward => {
+                        10_000 + self.mappings.len() as u16
+                    }
                     _ => PORT,
                 };
                 let mapping = self.mappings.entry(remote).or_insert((new_port, now));
@@ -181,9 +201,14 @@ impl Gateway {
         let mut mappings = self.mappings.iter().filter(|(_, (port, used_at))| {
             *port == destination.port() && used_at.elapsed() < MAPPING_TIMEOUT
         });
+        let is_in_subnet = matches!((source.remote_address(), destination), (SocketAddr::V4(first), SocketAddr::V4(second)) if first.ip().octets()[..3] == second.ip().octets()[..3]);
+        let is_forwarded =
+            self.kind == HostKind::SymmetricWithForward && destination.port() == PORT;
         self.ip.map(Into::into) == Some(destination.ip())
             && match (source, self.kind) {
                 (Link::TcpOutgoing(remote), _) => self.connections.contains_key(&remote),
+                (_, HostKind::SiteFirewall) if is_in_subnet => true,
+                _ if is_forwarded => true,
                 (Link::TcpIncoming(_), kind) => kind == HostKind::Public,
                 (_, HostKind::Public | HostKind::PublicUdp) => destination.port() == PORT,
                 (_, HostKind::AddressRestricted | HostKind::AddressRestrictedFirewall) => {
@@ -191,6 +216,20 @@ impl Gateway {
                 }
                 _ => mappings.any(|(remote, _)| *remote == source.remote_address()),
             }
+    }
+
+    /// Tracks the flow of an admitted packet. Returns the link on which the host sees it.
+    fn accept_packet(&mut self, source: Link, destination: SocketAddr) -> Link {
+        let Link::Udp(remote) = source else {
+            return source;
+        };
+        if self.kind == HostKind::SymmetricWithForward && destination.port() == PORT {
+            self.mappings.insert(remote, (PORT, Instant::now()));
+        }
+        match self.stale_flows.contains(&remote) {
+            true => Link::Udp((remote.ip(), REMAPPED_PORT).into()),
+            false => source,
+        }
     }
 }
 
@@ -231,11 +270,24 @@ impl Host {
         self.gateway.lock().ip = None;
     }
 
+    /// Keeps the address of a public host.
+    pub fn close_tcp_port(&self) {
+        self.gateway.lock().kind = HostKind::PublicUdp;
+    }
+
     /// Moves the host behind another gateway, without notice to its router. Returns its new address.
     pub fn change_gateway(self: &Arc<Self>, kind: HostKind) -> SocketAddr {
-        let ip = self.network.allocate_ip(Arc::downgrade(self));
+        let ip = self.network.allocate_ip(Arc::downgrade(self), None);
         *self.gateway.lock() = Gateway::new(kind, ip);
         (ip, PORT).into()
+    }
+
+    /// Like [`Self::change_gateway`] for a forwarded port, but the router keeps its tracked UDP flows, as Linux does.
+    pub fn change_ip_without_flush(self: &Arc<Self>) -> SocketAddr {
+        let stale_flows = self.gateway.lock().mappings.keys().copied().collect();
+        let address = self.change_gateway(HostKind::Public);
+        self.gateway.lock().stale_flows = stale_flows;
+        address
     }
 
     pub fn send_quic(&self, receiver_id: PeerId, packet: &[u8]) {
@@ -273,7 +325,10 @@ impl Host {
         let Some((source, arrival)) = self.gateway.lock().translate_link(transmit.link) else {
             return;
         };
-        let (destination, packet) = (transmit.link.remote_address(), transmit.packet.clone());
+        let (mut destination, packet) = (transmit.link.remote_address(), transmit.packet.clone());
+        if destination.port() == REMAPPED_PORT {
+            destination.set_port(PORT);
+        }
         self.traffic.lock().bytes_sent += packet.len() as u64;
         let sent = SentPacket {
             sender_id: self.peer_id,
@@ -295,7 +350,8 @@ impl Host {
             tokio::spawn(async move {
                 timer.await;
                 if receiver.gateway.lock().admits_packet(source, destination) {
-                    receiver.receive_packet(source, &packet);
+                    let link = receiver.gateway.lock().accept_packet(source, destination);
+                    receiver.receive_packet(link, &packet);
                 }
             });
         }

@@ -20,7 +20,6 @@ def add_sites(cluster: Cluster, internet: Internet, kind: SiteKind, site_count: 
     return cluster.add_peers_on(internet.add_site(kind).host for _ in range(site_count))
 
 
-@expect_failure("a dial-back from another machine of the site counts as proof")
 def test_workstations_behind_one_firewall_are_not_public(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
@@ -39,7 +38,6 @@ def test_workstations_behind_one_firewall_are_not_public(
     assert poll_until(lambda: not any(map(Peer.is_public, workstations)), 45), workstations
 
 
-@expect_failure("one UDP state applies to all global addresses, so the fallback never starts")
 def test_tcp_fallback_works_beside_udp_within_the_site(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
@@ -60,7 +58,6 @@ def test_tcp_fallback_works_beside_udp_within_the_site(
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-@expect_failure("the router's stale flows keep the server on TCP, which reports no address")
 def test_home_servers_stay_in_the_ring_after_address_changes(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
@@ -88,7 +85,6 @@ def test_home_servers_stay_in_the_ring_after_address_changes(
     assert poll_until(lambda: all(map(Peer.has_quorums, peers)), CONVERGENCE_TIMEOUT_S), peers
 
 
-@expect_failure("a dial-back tests only the observed port, not the listen port")
 def test_forwarded_port_is_used_behind_a_nat_with_random_ports(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:

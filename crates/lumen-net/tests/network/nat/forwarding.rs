@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lumen_net::{ForwardingLimits, Route};
+use lumen_core::PeerId;
+use lumen_net::{ForwardingLimits, Introducer, PeerAddress, Route};
 use tokio::time::sleep;
 
 use crate::packet_network::{HostKind, HostOptions, LATENCY};
@@ -143,4 +144,79 @@ async fn active_connections_leave_a_forwarder_that_they_share() {
     assert_ne!(first_id, second_id);
     sleep(2 * LATENCY).await;
     assert_eq!(client.host.quic_packets.lock().len(), 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_limits_the_introductions_of_each_client() {
+    for has_introducer in [false, true] {
+        let mut fixture = Fixture::create(2, Default::default()).await;
+        let [client, other_client] = [HostKind::TcpOnly; 2].map(|kind| fixture.join_network(kind));
+        sleep(SETTLING_TIME).await;
+        // No host has this address.
+        let socket_address = "198.18.0.250:9".parse().unwrap();
+        let count_introductions = async |client: &Peer, indexes: std::ops::Range<u16>| {
+            let initial_count = fixture.switch.packets.list_packets().len();
+            for index in indexes {
+                let mut address = PeerAddress::new(PeerId([0xff; 32]), vec![socket_address]);
+                address.peer_id.0[..2].copy_from_slice(&index.to_be_bytes());
+                address.socket_addresses[0].set_port(index);
+                address
+                    .introducers
+                    .extend(has_introducer.then_some(Introducer {
+                        peer_id: PeerId([0xfe; 32]),
+                        socket_address,
+                    }));
+                (client.host).with_router(|router, now| router.send_request(now, &address, 1, &[]));
+            }
+            sleep(2 * LATENCY).await;
+            let packets = fixture
+                .switch
+                .packets
+                .list_packets()
+                .split_off(initial_count);
+            let introductions = packets.iter().filter(|sent| {
+                sent.sender_id != client.host.peer_id
+                    && sent.transmit.link.remote_address().ip() == socket_address.ip()
+            });
+            introductions.count()
+        };
+        assert_eq!(
+            count_introductions(&client, 1..1000).await,
+            128,
+            "has_introducer = {has_introducer}"
+        );
+        assert_eq!(count_introductions(&other_client, 1000..1010).await, 10);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(count_introductions(&client, 2000..2010).await, 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn further_addresses_do_not_multiply_the_limit_of_a_sender() {
+    let limits = ForwardingLimits {
+        total_bytes_per_second: None,
+        peer_bytes_per_second: Some(1000),
+    };
+    let options = HostOptions {
+        limits,
+        ..Default::default()
+    };
+    let mut fixture = Fixture::create(2, options).await;
+    let [client, server] = [(); 2].map(|()| fixture.join_network(HostKind::Symmetric));
+    sleep(SETTLING_TIME).await;
+    let (address, initial_bytes) = (
+        server.get_address(),
+        server.host.traffic.lock().bytes_received,
+    );
+    for _ in 0..20 {
+        client.host.change_gateway(HostKind::Symmetric);
+        for _ in 0..10 {
+            (client.host)
+                .with_router(|router, now| router.send_notification(now, &address, &[0; 1000]));
+        }
+        sleep(2 * LATENCY).await;
+    }
+    // Validated links and all others each have a burst of 16 kB.
+    let byte_count = server.host.traffic.lock().bytes_received - initial_bytes;
+    assert!((16_000..40_000).contains(&byte_count), "{byte_count}");
 }

@@ -43,16 +43,46 @@ async fn peer_behind_an_address_restricted_firewall_keeps_its_relay() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the peer takes itself for public")]
-async fn known_issue_address_restricted_firewall_without_a_relay_passes_for_public() {
+async fn peer_behind_an_address_restricted_firewall_is_not_public_without_a_relay() {
     let mut fixture = Fixture::create(2, Default::default()).await;
     let peer = fixture.join_network(HostKind::AddressRestrictedFirewall);
     sleep(SETTLING_TIME).await;
-    assert_ne!(
-        peer.get_reachability(),
-        Reachability::Public,
-        "the peer takes itself for public"
-    );
+    for _ in 0..1400 {
+        assert_eq!(peer.get_reachability(), Reachability::BehindNat);
+        sleep(Duration::from_secs(1)).await;
+    }
+    let client = fixture.join_network(HostKind::Symmetric);
+    client.time_request(&peer.get_address()).await;
+    sleep(SETTLING_TIME).await;
+    assert_eq!(peer.get_reachability(), Reachability::BehindNat);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_with_a_closed_tcp_port_is_public_after_a_datagram_of_a_new_contact() {
+    for has_relay in [false, true] {
+        let mut fixture = Fixture::create(2, Default::default()).await;
+        let server = fixture.join_network(HostKind::PublicUdp);
+        if has_relay {
+            let (_, url) = fixture.start_relay();
+            (server.host).with_router(|router, now| router.add_relay(now, url, true));
+        }
+        // An earlier process may have opened a firewall for any address.
+        for (wait_seconds, expected) in [(10, Reachability::BehindNat), (300, Reachability::Public)]
+        {
+            sleep(Duration::from_secs(wait_seconds)).await;
+            let client = fixture.join_network(HostKind::PortRestricted);
+            sleep(SETTLING_TIME).await;
+            client.time_request(&server.get_address()).await;
+            sleep(SETTLING_TIME).await;
+            assert_eq!(
+                server.get_reachability(),
+                expected,
+                "has_relay = {has_relay}"
+            );
+        }
+        sleep(Duration::from_secs(1500)).await;
+        assert_eq!(server.get_reachability(), Reachability::Public);
+    }
 }
 
 async fn assert_relay_is_kept(kind: HostKind) {
@@ -136,7 +166,11 @@ async fn peer_with_only_ipv6_is_in_contact_with_peers_with_only_ipv4() {
 #[tokio::test(start_paused = true)]
 async fn peer_without_udp_reaches_a_peer_whose_introducers_lack_tcp() {
     let mut fixture = Fixture::create(2, Default::default()).await;
-    let introducers = [HostKind::PublicUdp; 2].map(|kind| fixture.join_network(kind));
+    let introducers = [HostKind::Public; 2].map(|kind| fixture.join_network(kind));
+    sleep(SETTLING_TIME).await;
+    introducers
+        .iter()
+        .for_each(|peer| peer.host.close_tcp_port());
     let peer = fixture.join_network(HostKind::TcpOnly);
     sleep(SETTLING_TIME).await;
     for kind in [HostKind::PortRestricted, HostKind::Symmetric] {

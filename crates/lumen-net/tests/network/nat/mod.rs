@@ -6,8 +6,10 @@ mod forwarding;
 mod introducers;
 mod limited_reachability;
 mod overload;
+mod port_forwards;
 mod reachability;
 mod round;
+mod sites;
 mod small_mtu;
 mod stale_addresses;
 
@@ -119,10 +121,15 @@ impl Fixture {
 
     /// Starts a peer that knows `candidates`.
     fn join_through(&mut self, kind: HostKind, candidates: &[Peer]) -> Peer {
-        let peer = self.start_peer(HostOptions {
+        let options = HostOptions {
             kind,
             ..Default::default()
-        });
+        };
+        self.join_with_options(options, candidates)
+    }
+
+    fn join_with_options(&mut self, options: HostOptions, candidates: &[Peer]) -> Peer {
+        let peer = self.start_peer(options);
         let candidates = Vec::from_iter(candidates.iter().map(Peer::get_address));
         (peer.host).with_router(|router, now| router.offer_introducers(now, &candidates));
         peer

@@ -117,7 +117,8 @@ async fn public_peer_that_moves_behind_nat_finds_introducers_and_back() {
 
 #[tokio::test(start_paused = true)]
 async fn peer_without_udp_reaches_a_public_peer_without_tcp() {
-    let (_fixture, [client, server]) = create_pair([HostKind::TcpOnly, HostKind::PublicUdp]).await;
+    let (_fixture, [client, server]) = create_pair([HostKind::TcpOnly, HostKind::Public]).await;
+    server.host.close_tcp_port();
     assert!(client.time_request(&server.get_address()).await < Duration::from_millis(700));
     assert_eq!(
         client.time_request(&server.get_address()).await,

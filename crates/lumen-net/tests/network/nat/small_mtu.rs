@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lumen_net::Link;
-use tokio::time::sleep;
+use lumen_net::{Delivery, Link, Service, TrafficMeter};
+use tokio::time::{Instant, sleep};
 
 use crate::packet_network::HostKind;
 
@@ -67,6 +67,50 @@ async fn packets_are_fragmented_only_while_the_path_drops_large_datagrams() {
                 count_fragments(&fixture) > initial_count,
                 mtu < 1500,
                 "{kind:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_succeed_within_10_seconds_after_the_mtu_has_shrunk() {
+    for kind in [
+        HostKind::Public,
+        HostKind::PortRestricted,
+        HostKind::Symmetric,
+    ] {
+        for byte_counts in [[1000, 10], [10, 1000], [1000, 1000]] {
+            let (fixture, [client, server]) = create_fragmenting_pair(kind).await;
+            let (address, meter) = (server.get_address(), TrafficMeter::for_datagrams());
+            let send_request = async |[request_bytes, response_bytes]: [usize; 2]| {
+                let request = (response_bytes, vec![0u8; request_bytes]);
+                let (timeout, delivery) = (Duration::from_secs(3), Delivery::DatagramsOnly(&meter));
+                let response: Result<Vec<u8>, _> = (client.network)
+                    .exchange_messages(
+                        &address,
+                        Service::Sync,
+                        &request,
+                        response_bytes,
+                        timeout,
+                        delivery,
+                    )
+                    .await;
+                response.is_ok()
+            };
+            // This causes a probe, after which the next one is due in a minute.
+            for _ in 0..20 {
+                assert!(send_request([1000; 2]).await);
+            }
+            sleep(Duration::from_secs(5)).await;
+            (fixture.switch.packets).set_filter(|_, sent| {
+                (sent.transmit.packet.len() + 28 <= 900).then_some(Duration::ZERO)
+            });
+            let started_at = Instant::now();
+            while !send_request(byte_counts).await && started_at.elapsed().as_secs() < 100 {}
+            let duration = started_at.elapsed();
+            assert!(
+                duration < Duration::from_secs(10),
+                "{kind:?}, {byte_counts:?}: {duration:?}"
             );
         }
     }
