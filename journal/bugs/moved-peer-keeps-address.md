@@ -12,3 +12,6 @@ report at once would let the address flap behind a NAT that has several IP addre
 **Test.** `new_ip_address_is_learned_from_a_single_remaining_observer` in `lumen-net`.
 
 **Cost.** No added packets. In this case the new address is advertised 10 s after its first report (arithmetic).
+
+**A response postponed the report.** A datagram of an introducer replaces a keep-alive, whose pong would have reported the new address. So `peer_that_wakes_on_another_network_is_known_within_two_seconds` missed its 2 s on 3 of 16 seeds.
+An introducer pings with its datagram only if it has not validated the source, so that ping now causes a request for a report. The test is `response_of_an_introducer_does_not_postpone_the_report_of_a_new_address`. It costs two packets per change.

@@ -156,6 +156,11 @@ impl Introducers {
         true
     }
 
+    pub fn is_registered_at(&self, peer_id: PeerId) -> bool {
+        (self.registrations.iter())
+            .any(|entry| entry.is_accepted && entry.introducer.peer_id == peer_id)
+    }
+
     pub fn remove_candidate(&mut self, peer_id: PeerId) {
         (self.candidates).retain(|candidate| candidate.introducer.peer_id != peer_id);
     }

@@ -159,6 +159,12 @@ impl AddressMeasurement {
         self.observers.clear();
     }
 
+    /// Lets the next packet cause a request for a report, unless one is unanswered.
+    pub fn expire_report(&mut self) {
+        self.next_report_at
+            .take_if(|_| self.report_request_count == 0);
+    }
+
     /// Whether a dial-back from a greater distance could change the reachability.
     fn may_be_public(&self) -> bool {
         self.is_public != Some(false) || self.has_udp_dial_back()

@@ -199,6 +199,10 @@ impl Router {
                 (RouterFrame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
                 (&RouterFrame::Ping { token }, Route::Direct(link)) if payload.is_some() => {
                     self.links.postpone_pong(link, token);
+                    // An introducer has validated the former address, so it sees a new one.
+                    if self.introducers.is_registered_at(sender_id) {
+                        self.measurement.expire_report();
+                    }
                 }
                 (&RouterFrame::Ping { token }, _) => answers.push(RouterFrame::Pong {
                     token,

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from cluster import CONVERGENCE_TIMEOUT_S, FIRST_PORT, Cluster, Peer
-from expected_failures import expect_failure, poll_until, wait_for_setup
+from expected_failures import poll_until, wait_for_setup
 from internet import Internet, SiteKind
 
 pytestmark = pytest.mark.timeout(200)

@@ -124,3 +124,15 @@ async fn new_ip_address_is_learned_from_a_single_remaining_observer() {
     }
     assert_eq!(server.get_address().socket_addresses[0], expected_address);
 }
+
+#[tokio::test(start_paused = true)]
+async fn response_of_an_introducer_does_not_postpone_the_report_of_a_new_address() {
+    let (fixture, [peer, _]) = super::create_pair([HostKind::PortRestricted; 2]).await;
+    sleep(super::FULL_SETTLING_TIME).await;
+    let expected_address = peer.host.change_gateway(HostKind::PortRestricted);
+    for introducer in &fixture.public_peers[..2] {
+        peer.time_request(&introducer.get_address()).await;
+    }
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(peer.get_address().socket_addresses[0], expected_address);
+}
