@@ -51,6 +51,15 @@ A missing quorum ends by itself in the morning, while a recovery needs an operat
 | When does a shutdown wait for successors? | If the staying machines could be a quorum of the minimum. Counting to a fixed 4 peers made a founder wait in vain, and counting to 4 machines had lost quorums. |
 | Packet loss | Missed pings shrank 9 voters to 4 and back. They now stop at 6. |
 
+## Checks
+
+| Check | Result |
+|---|---|
+| Simulator: 16 random shutdowns, kills, starts and partitions, a shutdown of all, and a restart without the last 1 or 2 machines | 60 of 60 seeds each, for 4 machines of 2 peers and 5 machines (1 lost), and for 8 and 24 machines (2 lost) |
+| Simulator: the oldest of 24 peers dies every 4.5 s, 30 times | No lost quorum in 96 seeds. It was 1 of 96, so this shows no gain. |
+| The same, a minute later | 31 seeds had 6 to 8 voters somewhere. The 10 that were rerun had 9 after 15 minutes, which fits placement's 10 minutes of grace after a mass loss. |
+| Real processes: `lumen demo --records 10000`, a debug build on a loaded machine | 30 of 30 |
+
 ## What cannot hold
 
 **"Any 4 of 8 machines save."** Two disjoint sets of 4 would both save in a partition, and each would deny the other's records.

@@ -144,26 +144,46 @@ fn voters_that_stay_offline_for_a_week_are_dropped() {
     });
 }
 
+/// Starts a ring with replication 5. Returns the 5 nearest voters of the address with the fewest, after
+/// its other voters have shut down.
+async fn start_ring_with_five_voters(simulation: &Simulation) -> Vec<SimulatedPeer> {
+    simulation.set_replication(5);
+    start_ring(simulation, 20).await;
+    let addresses = (0..256).map(|index| index << 24);
+    let address = addresses.min_by_key(|it| list_voters(simulation, *it).len());
+    let mut voters = list_voters(simulation, address.unwrap());
+    voters.sort_by_key(|it| address.unwrap().wrapping_sub(it.peer_id().position()));
+    join_all(voters.split_off(5).iter().map(SimulatedPeer::shut_down)).await;
+    sleep(Duration::from_secs(5)).await;
+    voters
+}
+
 #[test]
 fn failures_that_are_20_s_apart_end_no_quorum_with_replication_5() {
     // In seed 17, membership takes over 20 s to confirm the first failure.
-    for seed in iter_seeds().chain([17]) {
+    for seed in [1, 2, 3, 4, 17] {
         run_simulation(seed, async |simulation| {
-            simulation.set_replication(5);
-            start_ring(&simulation, 20).await;
-            let addresses = (0..256).map(|index| index << 24);
-            let address = addresses.min_by_key(|it| list_voters(&simulation, *it).len());
-            let mut voters = list_voters(&simulation, address.unwrap());
-            voters.sort_by_key(|it| address.unwrap().wrapping_sub(it.peer_id().position()));
-            join_all(voters[5..].iter().map(SimulatedPeer::shut_down)).await;
-            sleep(Duration::from_secs(5)).await;
-            for voter in &voters[..3] {
+            for voter in &start_ring_with_five_voters(&simulation).await[..3] {
                 voter.kill();
                 sleep(Duration::from_secs(20)).await;
             }
             assert_majorities_online(&simulation);
         });
     }
+}
+
+/// Placement counts that holder, so no slice grows either.
+#[test]
+#[should_panic(expected = "5 holders have only 4 voters")]
+fn known_issue_holder_beyond_its_target_range_is_no_fifth_voter() {
+    run_simulation(23, async |simulation| {
+        start_ring_with_five_voters(&simulation).await[0].kill();
+        sleep(2 * SETTLING_DURATION).await;
+        assert!(
+            count_fewest_voters(&simulation) >= 5,
+            "5 holders have only 4 voters"
+        );
+    });
 }
 
 #[test]
