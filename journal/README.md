@@ -12,7 +12,7 @@ time, so its figures may be outdated. The [manual](../docs/architecture.md) desc
 | Regions are computed from a sorted index, and small differences are decoded from sketches. | [region-index](region-index.md), [discovery-sketches](discovery-sketches.md) |
 | A catch-up uses many sources, and asks its voters during the transfer. | [catch-up-scheduling](catch-up-scheduling.md), [overlapped-check](overlapped-check.md), [where-the-time-goes](where-the-time-goes.md) |
 | Records travel as columns, and are verified in SIMD lanes. | [batch-columns](batch-columns.md), [batch-verification](batch-verification.md) |
-| Every figure is measured behind NAT, and public peers forward for the others. | [home-network](home-network.md), [nat-transport](nat-transport.md) |
+| Every figure is measured behind NAT, and public peers forward for the others. | [home-network](home-network.md), [nat-transport](nat-transport.md), [proof-of-reachability](proof-of-reachability.md) |
 | Short requests need no connection. | [exchanges](exchanges.md), [datagram-budget](datagram-budget.md) |
 | A peer knows only its neighborhood exactly. | [neighborhood](neighborhood.md), [membership-budget](membership-budget.md) |
 | Peers report their backlog, one controller paces all work, and all retries share one budget. | [admission-by-backlog](admission-by-backlog.md), [load-controller](load-controller.md), [burst-collapse](burst-collapse.md) |

@@ -15,3 +15,4 @@ report at once would let the address flap behind a NAT that has several IP addre
 
 **A response postponed the report.** A datagram of an introducer replaces a keep-alive, whose pong would have reported the new address. So `peer_that_wakes_on_another_network_is_known_within_two_seconds` missed its 2 s on 3 of 16 seeds.
 An introducer pings with its datagram only if it has not validated the source, so that ping now causes a request for a report. The test is `response_of_an_introducer_does_not_postpone_the_report_of_a_new_address`. It costs two packets per change.
+The first test still misses its 2 s on 2 of 16 seeds, as it did before the changes to the reachability check. Those are not traced.
