@@ -11,6 +11,6 @@ Skipping the frames of `erasure.state` in the replay would not cover their garbl
 
 **Cost.** A lasting error takes two more starts.
 
-**What remains.** A read error in the part of the log that a start replays still counts as damage at once.
+**The log itself.** A read error in the part that a start replays costs only the addresses of [its records](wide-damage-after-the-snapshot.md). If they are unknown, it fails two starts in the same way (`read_error_at_unknown_records_is_damage_only_if_it_outlasts_two_starts`).
 
 **Tests.** `read_error_of_log_end_is_damage_only_if_it_outlasts_two_starts` and `torn_erasure_of_an_earlier_release_is_finished_also_after_a_write_error`.

@@ -29,7 +29,16 @@ A byte can flip just after it was read, so `complete` can be wrong for one pass;
 | Only a slow cycle | 45 kB/s | A failed write stays unnoticed for hours, and so does the rest of a failing disk. |
 | A slow cycle, and fast passes over new bytes and after a finding (kept) | 45 kB/s | Silent damage to old bytes takes up to 3 hours to find, or 2.6 days at 10 GB. |
 
-Logs up to 19 MB still have a cycle of at most 7 minutes. The stored position is a file number, so a peer that never runs for 27 minutes does not get past one full log file.
+**Second revision.** Three hours were too long for a peer on mains power, and the stored position was a file number, so runs under 27 minutes never got past one full log file.
+The cycle takes 7 minutes again, but at no more than 1 MB/s. That gives up the idle limit of 50 kB/s for logs above 21 MB. The position has an offset, and is stored every 30 s. If no frame starts there, as after a restore, the scrub returns to the start of the file, because it would otherwise report false damage.
 
-**Tests.** `scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes` with 60 MB of new bytes, and `idle_scrub_reads_under_50_kb_per_second_until_it_finds_damage`.
-The test that a first pass ends within 9 minutes at any size went with that promise.
+| Log | Cycle before | Cycle now | Read per day before | Now (arithmetic) |
+|---|---|---|---|---|
+| 19 MB | 7 minutes | 7 minutes | 4 GB | 4 GB |
+| 100 MB | 37 minutes | 7 minutes | 4 GB | 21 GB |
+| 470 MB, a million records | 2.9 hours | 8 minutes | 4 GB | 86 GB |
+| 10 GB | 2.6 days | 2.8 hours | 4 GB | 86 GB |
+
+At 1 MB/s, the peer reads 4 MiB every 4 s and replaces `scrub.state` every 30 s. It reads nothing on battery.
+
+**Tests.** `scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes` with 60 MB of new bytes, and those in `disk_faults/scrub.rs`.

@@ -12,4 +12,6 @@ Borrowing alone withdrew 3 records and then failed for 97: a small store had a r
 
 **Tests.** `commands_withdraw_records_on_a_full_file_system`.
 
-**Cost.** Up to 270 KiB more reserve at an author. No lock orders a command and the peer, so the peer can take borrowed space back first, and the command then borrows more. `--replace` still needs space in `TMPDIR` for its rows.
+**Cost.** Up to 270 KiB more reserve at an author. No lock orders a command and the peer, so the peer can take borrowed space back first, and the command then borrows more.
+
+**The rows of `--replace`** needed space in `TMPDIR`, which is usually on the same disk. On Linux, their file now moves to memory when a write finds no space, up to 256 MiB (`replacement_works_if_the_temporary_directory_is_full`). The copy of stdin does not.

@@ -21,6 +21,7 @@ mod question;
 mod quota;
 mod recorder;
 mod row_errors;
+mod row_file;
 mod rows;
 mod selection;
 mod signing;

@@ -1,6 +1,6 @@
 //! Takes the rows of every format, applies the options to them, and collects their payloads and errors.
 
-use std::fs::{File, Metadata};
+use std::fs::Metadata;
 use std::io::{BufWriter, Seek};
 use std::path::Path;
 
@@ -27,6 +27,7 @@ use super::{
     FileSummary, ImportFormat, ImportOptions, Inclusion, InvalidCoordinates, Question,
     SOURCE_COLUMN, TableSummary, ValidatedFile,
 };
+use crate::row_file::RowFile;
 use lumen_client::record_file::write_entry;
 
 /// In a Darwin Core Archive: the hash of a core row's ID, and whether the row is that one or extends it.
@@ -59,13 +60,13 @@ pub struct RowCollector<'a> {
     withheld_keys: Vec<u64>,
     /// Has a value while an omitted row is read, which is only hashed.
     omitted_hashes: Option<RowHashes>,
-    entries: BufWriter<File>,
+    entries: BufWriter<RowFile>,
     errors: RowErrors,
 }
 
 impl<'a> RowCollector<'a> {
     pub fn new(options: &'a ImportOptions) -> anyhow::Result<Self> {
-        let entries = tempfile::tempfile().context("cannot create a temporary file in TMPDIR")?;
+        let entries = RowFile::new().context("cannot create a temporary file in TMPDIR")?;
         Ok(Self {
             options,
             summary: FileSummary::default(),
@@ -442,7 +443,11 @@ impl<'a> RowCollector<'a> {
             self.details.private_indexes = Vec::from_iter(0..summary.row_count);
         }
         self.details.unread_tables = self.selection.unread_tables;
-        let mut entries = self.entries.into_inner()?;
+        let mut entries = self
+            .entries
+            .into_inner()
+            .map_err(|error| error.into_error())?
+            .into_file();
         entries.rewind()?;
         let name = options.file_name.clone().or(path.canonicalize().ok());
         Ok(ValidatedFile {

@@ -15,8 +15,9 @@ use crate::writes::get_allowance_bytes;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Keeps the background scrub out of the catch-up that follows a start.
 const SCRUB_START_DELAY: Duration = Duration::from_secs(120);
-/// The cycle over the whole log reads at this rate, or slower if the log is short.
-const SCRUB_BYTES_PER_SECOND: u64 = 45_000;
+/// The cycle over the whole log takes [`FAST_PASS_DURATION`] if that needs a rate between these two.
+const MIN_SCRUB_BYTES_PER_SECOND: u64 = 45_000;
+const MAX_SCRUB_BYTES_PER_SECOND: u64 = 1_000_000;
 const MIN_SCRUB_CYCLE_DURATION: Duration = Duration::from_secs(120);
 /// With [`SCRUB_START_DELAY`], this leaves one of the 10 minutes of convergence for the repair.
 const FAST_PASS_DURATION: Duration = Duration::from_secs(420);
@@ -26,7 +27,9 @@ const SCRUB_POSITION_INTERVAL: Duration = Duration::from_secs(30);
 const POWER_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SCRUB_FILE: &str = "scrub";
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
+/// The version with only a file number.
+const FILE_NUMBER_VERSION: u16 = 1;
 
 pub(crate) async fn run_maintenance_loop(slice: Arc<SliceManager>) {
     let (services, mut is_failing) = (&slice.services, false);
@@ -61,20 +64,37 @@ async fn resolve_withdrawn_losses(services: &Services) {
     }
 }
 
-/// Reads the log in a slow cycle. It can take longer than a process runs, so the number of its current
-/// log file is stored. Damage is likeliest in new bytes and near other damage, so fast passes read those.
+/// The time in which a pass reads `pass_bytes` if its rate has no upper limit.
+fn compute_fast_duration(pass_bytes: u64) -> Duration {
+    FAST_PASS_DURATION.min(Duration::from_secs(pass_bytes / MIN_SCRUB_BYTES_PER_SECOND))
+}
+
+/// The stored position of the cycle; the start of the log if there is none.
+async fn read_scrub_cursor(services: &Services) -> LogCursor {
+    let read_cursor = |files: StateFiles| match files.read_value(SCRUB_FILE, FORMAT_VERSION) {
+        Err(StoreError::UnsupportedVersion { .. }) => Ok((files
+            .read_value(SCRUB_FILE, FILE_NUMBER_VERSION)?)
+        .map(LogCursor::from_file_number)),
+        result => result,
+    };
+    match services.environment.run_state_file_job(read_cursor).await {
+        Ok(Some(cursor)) => {
+            services
+                .run_store_job(move |store| store.validate_cursor(cursor))
+                .await
+        }
+        _ => LogCursor::default(),
+    }
+}
+
+/// Reads the log in a cycle. It can take longer than a process runs, so its position is stored.
+/// Damage is likeliest in new bytes and near other damage, so fast passes read those.
 pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
     let store = &slice.services.store;
     let (mut unverified_cursor, mut damaged_count) = (store.get_end_cursor(), 0);
     sleep_aligned(SCRUB_START_DELAY).await;
-    let read_number = |files: StateFiles| files.read_value(SCRUB_FILE, FORMAT_VERSION);
-    let stored = slice
-        .services
-        .environment
-        .run_state_file_job(read_number)
-        .await;
-    let mut stored_number = stored.ok().flatten().unwrap_or(0);
-    let mut cursor = LogCursor::from_file_number(stored_number);
+    let mut cursor = read_scrub_cursor(&slice.services).await;
+    let mut stored_cursor = cursor;
     let mut scrub = BackgroundScrub {
         slice: &slice,
         next_step_at: Instant::now(),
@@ -83,8 +103,9 @@ pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
     let mut next_position_write_at = Instant::now();
     loop {
         let log_bytes = store.get_log_bytes();
-        let cycle_duration =
-            Duration::from_secs(log_bytes / SCRUB_BYTES_PER_SECOND).max(MIN_SCRUB_CYCLE_DURATION);
+        let cycle_duration = compute_fast_duration(log_bytes)
+            .max(Duration::from_secs(log_bytes / MAX_SCRUB_BYTES_PER_SECOND))
+            .max(MIN_SCRUB_CYCLE_DURATION);
         let current_count = store.get_statistics().damaged_record_count;
         if std::mem::replace(&mut damaged_count, current_count) < current_count {
             unverified_cursor = LogCursor::default();
@@ -95,16 +116,15 @@ pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
         }
         let next_cursor = scrub.run_step(cursor, log_bytes, cycle_duration).await;
         cursor = next_cursor.unwrap_or_default();
-        if cursor.file_number() != stored_number && Instant::now() >= next_position_write_at {
-            stored_number = cursor.file_number();
+        if cursor != stored_cursor && Instant::now() >= next_position_write_at {
+            stored_cursor = cursor;
             next_position_write_at = Instant::now() + SCRUB_POSITION_INTERVAL;
-            let write_number = move |files: StateFiles| {
-                files.write_value(SCRUB_FILE, FORMAT_VERSION, &stored_number)
-            };
+            let write_cursor =
+                move |files: StateFiles| files.write_value(SCRUB_FILE, FORMAT_VERSION, &cursor);
             if let Err(error) = slice
                 .services
                 .environment
-                .run_state_file_job(write_number)
+                .run_state_file_job(write_cursor)
                 .await
             {
                 tracing::warn!(%error, "the scrub position was not stored");
@@ -124,8 +144,7 @@ impl BackgroundScrub<'_> {
     /// Reads from `start` to the end of the log, within [`FAST_PASS_DURATION`].
     async fn run_fast_pass(&mut self, start: LogCursor) {
         let pass_bytes = self.slice.services.store.count_bytes_after(start);
-        let duration =
-            FAST_PASS_DURATION.min(Duration::from_secs(pass_bytes / SCRUB_BYTES_PER_SECOND));
+        let duration = compute_fast_duration(pass_bytes);
         // Appends can outrun the pass, and the next one reads them.
         let (end, mut cursor) = (self.slice.services.store.get_end_cursor(), Some(start));
         while let Some(current) = cursor.filter(|cursor| *cursor < end) {

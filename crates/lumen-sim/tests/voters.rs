@@ -2,6 +2,8 @@
 
 #[path = "voters/after_recovery.rs"]
 mod after_recovery;
+#[path = "voters/damaged_tails.rs"]
+mod damaged_tails;
 #[path = "voters/fault_tolerance.rs"]
 mod fault_tolerance;
 #[path = "voters/repeated_recoveries.rs"]

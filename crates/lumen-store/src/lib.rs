@@ -48,6 +48,7 @@ mod snapshot;
 mod snapshot_check;
 mod state_files;
 mod store;
+mod tail_ids;
 mod verification;
 mod withdrawal;
 mod write_ids;

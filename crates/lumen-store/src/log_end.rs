@@ -12,7 +12,8 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 
 use crate::catalog::Catalog;
-use crate::file_system::open_or_create_file;
+use crate::error::is_space_error;
+use crate::file_system::{open_or_create_file, replace_file};
 use crate::location::MAX_FILE_NUMBER;
 use crate::state_files::decode_copy;
 use crate::{File, FileSystem, StoreError};
@@ -150,6 +151,12 @@ impl LogEndWriter {
     pub fn sync_value(&mut self, value: LogEnd) -> Result<(), StoreError> {
         self.file.take_if(|file| file.check_link().is_err());
         let result = self.write_value(value).and_then(File::sync_data);
+        if result.as_ref().is_err_and(|error| !is_space_error(error)) {
+            // A bad sector must not fail every later commit. This one reports the error.
+            self.file = None;
+            let write_copies = |file: &dyn File| file.write_all_at(&value.encode().repeat(2), 0);
+            let _ = replace_file(&*self.file_system, LOG_END_NAME, write_copies);
+        }
         match result.map_err(StoreError::from) {
             Err(StoreError::Full) if !value.has_unacknowledged_damage => return Ok(()),
             result => result?,

@@ -229,6 +229,7 @@ impl Store {
         }
         // Recovery does not find the damage that a snapshot has applied.
         writer.sync_damage_flag(&self.catalog)?;
+        let tail_id_bytes = writer.tail_ids.get_length();
         drop(writer);
         state.attempt_progress = CatalogCounters::from_catalog(&catalog);
         let replay_start = catalog.files.get_replay_start();
@@ -236,6 +237,9 @@ impl Store {
             drop(serialization_guard)
         })?;
         self.snapshot_bytes.store(length, Ordering::Relaxed);
+        let mut writer = self.writer.lock();
+        writer.tail_ids.remove_entries(tail_id_bytes);
+        self.catalog.write().tail_id_bytes = writer.tail_ids.get_length();
         state.replay_start = replay_start;
         state.snapshot_progress = state.attempt_progress;
         Ok(())

@@ -13,6 +13,7 @@ use crate::frame::{RECORD_OVERHEAD_BYTES, get_max_escape_bytes};
 use crate::log_files::parse_log_name;
 use crate::reserve::RESERVE_NAME;
 use crate::snapshot::SNAPSHOT_NAME;
+use crate::tail_ids::TAIL_IDS_NAME;
 use crate::write_ids::{WRITE_ID_ENTRY_BYTES, WRITE_IDS_NAME};
 use crate::writer::MAX_TRAILER_BYTES;
 use crate::{FileSystem, Origin, Store};
@@ -49,11 +50,11 @@ pub fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
     }
 }
 
-/// Sums the lengths of the files other than log files, the snapshot, `writes.ids` and the reserve.
+/// Sums the lengths of the files other than log files, the snapshot, the ID files and the reserve.
 pub(crate) fn measure_other_files(file_system: &dyn FileSystem) -> io::Result<u64> {
     let names = file_system.list_files()?;
     let other_names = names.iter().filter(|name| {
-        ![SNAPSHOT_NAME, WRITE_IDS_NAME, RESERVE_NAME].contains(&name.as_str())
+        ![SNAPSHOT_NAME, WRITE_IDS_NAME, TAIL_IDS_NAME, RESERVE_NAME].contains(&name.as_str())
             && parse_log_name(name).is_none()
     });
     // A temporary file can disappear after the listing.
@@ -140,17 +141,24 @@ impl Store {
             + self.other_file_bytes.load(Ordering::Relaxed)
     }
 
-    /// The space that the next two snapshots and the receipts of the outbox can add.
-    pub(crate) fn get_metadata_growth_bytes(&self, catalog: &Catalog) -> u64 {
+    fn estimate_snapshot_bytes(&self, catalog: &Catalog) -> u64 {
         let entry_count = (catalog.index.len()
             + *self.backlog.replica_count.lock()
             + catalog.outbox.len()
             + catalog.receipts.len()) as u64;
-        let next_snapshot_bytes = entry_count * SNAPSHOT_ENTRY_BYTES;
-        let snapshot_growth_bytes =
-            next_snapshot_bytes.saturating_sub(self.snapshot_bytes.load(Ordering::Relaxed));
-        next_snapshot_bytes
-            + snapshot_growth_bytes
+        entry_count * SNAPSHOT_ENTRY_BYTES
+    }
+
+    /// How much longer the next snapshot is than the present one.
+    pub(crate) fn get_snapshot_growth_bytes(&self, catalog: &Catalog) -> u64 {
+        (self.estimate_snapshot_bytes(catalog))
+            .saturating_sub(self.snapshot_bytes.load(Ordering::Relaxed))
+    }
+
+    /// The space that the next two snapshots and the receipts of the outbox can add.
+    pub(crate) fn get_metadata_growth_bytes(&self, catalog: &Catalog) -> u64 {
+        self.estimate_snapshot_bytes(catalog)
+            + self.get_snapshot_growth_bytes(catalog)
             + catalog.outbox.len() as u64 * RECEIPT_RESERVE_BYTES
     }
 

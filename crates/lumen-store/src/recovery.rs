@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use lumen_core::{AddressRange, MIN_RECORD_BYTES, Record};
+use lumen_core::{AddressRange, IdPrefix, MIN_RECORD_BYTES, Record};
 use parking_lot::RwLock;
 
 use crate::author_tag::add_author_tags;
@@ -15,9 +15,11 @@ use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::{LogFiles, format_log_name, read_existing_bytes};
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
+use crate::replay_inputs::{ReplayInputs, tolerate_lasting_error};
 use crate::replay_items::{ReadAhead, ReplayItem, read_items};
 use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_VERSION, StoreSnapshot, UNTAGGED_VERSION};
 use crate::snapshot_check::load_snapshot;
+use crate::tail_ids::TailIds;
 use crate::write_ids::recover_write_ids;
 use crate::write_migration::migrate_loss_state;
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
@@ -34,6 +36,8 @@ pub(crate) struct Recovery {
     /// The first file that the snapshot does not cover completely.
     pub replay_start: u32,
     pub snapshot_bytes: u64,
+    /// Whether the directory has neither a log file nor a snapshot of one.
+    pub is_new: bool,
     /// Whether recovery has migrated the snapshot, kept records despite their tombstones, or changed the
     /// state of writes. Only a snapshot makes that durable.
     pub requires_snapshot: bool,
@@ -77,7 +81,7 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
         LogEnd::read_file(&*log_files.file_system)?.min_tombstone_position;
     for file_number in log_files.list_file_numbers()? {
         let file_length = log_files.open_file(file_number)?.get_length()?;
-        let items = read_items(&log_files, file_number, 0..file_length);
+        let items = read_items(&log_files, &TailIds::default(), file_number, 0..file_length);
         replay_file(&log_files, &mut catalog, file_number, items, false)?;
     }
     catalog.index_staged_records();
@@ -98,21 +102,17 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
 /// See [`Store::open_from_earlier_release`](crate::Store::open_from_earlier_release) for the flag.
 pub(crate) fn recover_store(
     log_files: &LogFiles,
-    stored_end: LogEnd,
+    inputs: &ReplayInputs,
     is_from_earlier_release: bool,
 ) -> Result<Recovery, StoreError> {
+    let stored_end = inputs.stored_end;
     let last_file_number = match stored_end.total_length {
         // Any file but the first may be left over, and so is `log.end`.
         _ if is_from_earlier_release => 0,
         0 => u32::MAX,
         _ => stored_end.file_number,
     };
-    recover_log(
-        log_files,
-        stored_end,
-        last_file_number,
-        is_from_earlier_release,
-    )
+    recover_log(log_files, inputs, last_file_number, is_from_earlier_release)
 }
 
 /// Ignores the tombstones in the files after `last_file_number`. `log.end` names a file before it takes
@@ -120,10 +120,11 @@ pub(crate) fn recover_store(
 /// The restored `slice.state` then claims the deleted records.
 fn recover_log(
     log_files: &LogFiles,
-    stored_end: LogEnd,
+    inputs: &ReplayInputs,
     last_file_number: u32,
     is_from_earlier_release: bool,
 ) -> Result<Recovery, StoreError> {
+    let stored_end = inputs.stored_end;
     let file_numbers = log_files.list_file_numbers()?;
     let min_length = if is_from_earlier_release {
         0
@@ -154,10 +155,11 @@ fn recover_log(
     catalog.min_tombstone_position = stored_end.min_tombstone_position;
     catalog.log_end_file_number = (stored_end.total_length > 0).then_some(stored_end.file_number);
     let replay_start = catalog.files.get_replay_start();
-    let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
-        replay_start.max(*last).max(stored_end.file_number)
-    });
-    if !file_numbers.is_empty()
+    let is_new = file_numbers.is_empty() && catalog.files.next_file_number() == 0;
+    let newest_file_number = (file_numbers.last().copied().unwrap_or(0))
+        .max(replay_start)
+        .max(stored_end.file_number);
+    if (!file_numbers.is_empty() || stored_end.total_length > 0)
         && newest_file_number >= catalog.files.next_file_number()
         && snapshot_bytes == 0
     {
@@ -193,6 +195,7 @@ fn recover_log(
             let ignores_tombstones = file_number > last_file_number;
             let items = read_ahead.take_items(
                 log_files,
+                &inputs.tail_ids,
                 &catalog.files,
                 &file_numbers,
                 (file_number, file_length),
@@ -204,6 +207,10 @@ fn recover_log(
                 items,
                 ignores_tombstones,
             )?;
+            if !tail.unreadable_gaps.is_empty() && catalog.damage.covers_ring() {
+                let message = format!("a part of {} is unreadable", format_log_name(file_number));
+                tolerate_lasting_error(&*log_files.file_system, &io::Error::other(message))?;
+            }
             has_ignored_tombstones |= tail.has_ignored_tombstones;
             has_gap |= tail.has_committed_gap || tail.gap_bytes > MAX_TRAILER_BYTES;
             valid_length = (tail.first_gap_offset)
@@ -216,7 +223,7 @@ fn recover_log(
                 });
             } else if tail.gap_bytes > MAX_TRAILER_BYTES {
                 // A file is complete before its successor exists, so only its trailer can be torn.
-                report_gap(&mut catalog, file_number);
+                report_gap(&mut catalog, file_number, None);
             }
         }
         remaining_length += match file_number.cmp(&stored_end.file_number) {
@@ -232,7 +239,7 @@ fn recover_log(
         && file_numbers.contains(&replay_start)
         && catalog.files.get(replay_start).is_none()
     {
-        return recover_log(log_files, stored_end, replay_start, false);
+        return recover_log(log_files, inputs, replay_start, false);
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
@@ -300,6 +307,7 @@ fn recover_log(
         log_end,
         replay_start,
         snapshot_bytes,
+        is_new,
         requires_snapshot: (UNTAGGED_VERSION..SNAPSHOT_VERSION).contains(&snapshot_version)
             || has_loss_state
             || has_ignored_tombstones
@@ -335,23 +343,14 @@ fn replay_file(
                 tail.extend_uncommitted_range(range.end);
                 continue;
             }
-            ReplayItem::UnreadableGap(range) => {
+            ReplayItem::UnreadableGap(range, ids) => {
+                report_gap(catalog, file_number, ids);
                 tail.uncommitted_range.end = range.end;
                 tail.unreadable_gaps.push(range);
                 continue;
             }
-            // The loss of a known record costs a voter one address, and not its whole slice.
-            ReplayItem::DamagedFrame(range, frame) => {
-                tracing::warn!(
-                    file_number,
-                    offset = range.start,
-                    "replay skipped a damaged frame"
-                );
-                catalog.files.mark_stale(file_number);
-                match frame.entry {
-                    LogEntry::Record { id, .. } => catalog.damage.add_known_record(id),
-                    LogEntry::Control(_) => catalog.damage.event_count += 1,
-                }
+            ReplayItem::DamagedFrames(range, ids) => {
+                report_gap(catalog, file_number, Some(ids));
                 tail.has_committed_gap = true;
                 tail.uncommitted_range.end = range.end;
                 continue;
@@ -407,7 +406,7 @@ fn replay_file(
                 if commit == ControlEntry::CommitAfterTornWrite {
                     catalog.files.mark_stale(file_number);
                 } else if tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
-                    report_gap(catalog, file_number);
+                    report_gap(catalog, file_number, None);
                 }
                 tail.has_committed_gap |=
                     commit == ControlEntry::Commit && tail.gap_bytes > MAX_TRAILER_BYTES;
@@ -429,10 +428,7 @@ fn replay_file(
     if tail.commit == ControlEntry::CommitAfterTornWrite {
         catalog.files.mark_stale(file_number);
     }
-    if !tail.unreadable_gaps.is_empty() {
-        catalog.add_unreadable_gaps(file_number, &tail.unreadable_gaps, None);
-        report_gap(catalog, file_number);
-    }
+    catalog.add_unreadable_gaps(file_number, &tail.unreadable_gaps, None);
     Ok(tail)
 }
 
@@ -440,7 +436,7 @@ fn replay_file(
 /// leaves no trace in a store of 0.2.0 that it is copied over. Returns whether there are any.
 fn restore_first_file(log_files: &LogFiles, catalog: &mut Catalog) -> Result<bool, StoreError> {
     let (mut backup, file_length) = (Catalog::default(), catalog.files.get_length(0));
-    let items = read_items(log_files, 0, 0..file_length);
+    let items = read_items(log_files, &TailIds::default(), 0, 0..file_length);
     replay_file(log_files, &mut backup, 0, items, false)?;
     backup.index_staged_records();
     let mut entries = Vec::from_iter(backup.index.get_snapshot().iter_range(AddressRange::FULL));
@@ -468,14 +464,21 @@ fn has_log_file(log_files: &LogFiles, file_number: u32) -> bool {
     !(log_files.open_file(file_number)).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
-/// Reports damage in a part of a file for which no index entries tell the addresses.
-fn report_gap(catalog: &mut Catalog, file_number: u32) {
+/// Reports the loss of a part of a file that held the records `ids`. A known record costs a voter one
+/// address until it returns, and `None` its whole slice.
+fn report_gap(catalog: &mut Catalog, file_number: u32, ids: Option<Vec<IdPrefix>>) {
     tracing::warn!(
         file_number,
         "replay skipped a damaged or unreadable part of a log file"
     );
     catalog.files.mark_stale(file_number);
-    catalog.damage.add_record(AddressRange::FULL);
+    catalog.damage.event_count += 1;
+    match ids {
+        Some(ids) => ids
+            .into_iter()
+            .for_each(|id| catalog.damage.add_known_record(id)),
+        None => catalog.damage.add_record(AddressRange::FULL),
+    }
 }
 
 /// Runs after replay, which removes the files that compaction has replaced. A lost file may also

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
+use lumen_core::IdPrefix;
 use lumen_sync::IndexEntry;
 
 use crate::catalog::{FileTable, create_index_entry};
@@ -13,6 +14,7 @@ use crate::log_reader::LogReader;
 use crate::parallel::{get_thread_count, map_in_parallel};
 use crate::recovery::MIN_RECORD_FRAME_BYTES;
 use crate::scanner::LogItem;
+use crate::tail_ids::TailIds;
 
 /// Files with at least this much to replay are read ahead, on other threads.
 const MIN_READ_AHEAD_BYTES: u64 = 8 << 20;
@@ -22,16 +24,17 @@ pub(crate) enum ReplayItem {
     /// Consecutive record frames, and their offsets.
     Records(Vec<IndexEntry>, Range<u64>),
     Control(LogFrame),
-    /// A gap, and the frame that it held.
-    DamagedFrame(Range<u64>, LogFrame),
+    /// A gap, and the records that it held.
+    DamagedFrames(Range<u64>, Vec<IdPrefix>),
     /// Other damage, or a torn write.
     Gap(Range<u64>),
-    /// A gap in which a read failed.
-    UnreadableGap(Range<u64>),
+    /// A gap in which a read failed, and its records if they are known.
+    UnreadableGap(Range<u64>, Option<Vec<IdPrefix>>),
 }
 
 pub(crate) fn read_items(
     log_files: &LogFiles,
+    tail_ids: &TailIds,
     file_number: u32,
     range: Range<u64>,
 ) -> Vec<ReplayItem> {
@@ -41,13 +44,25 @@ pub(crate) fn read_items(
         let range = item.get_range();
         match item {
             LogItem::Gap(_) if reader.is_unreadable(&range) => {
-                items.push(ReplayItem::UnreadableGap(range))
+                let (end_offset, ids) = tail_ids.identify_gap(file_number, &range);
+                let is_identified = range.end - end_offset < MIN_RECORD_FRAME_BYTES;
+                items.push(ReplayItem::UnreadableGap(
+                    range,
+                    is_identified.then_some(ids),
+                ))
             }
-            LogItem::Gap(_)
-                if range.end - range.start >= MIN_RECORD_FRAME_BYTES
-                    && let Some(frame) = reader.identify_gap(&range) =>
-            {
-                items.push(ReplayItem::DamagedFrame(range, frame))
+            LogItem::Gap(_) if range.end - range.start >= MIN_RECORD_FRAME_BYTES => {
+                let (end_offset, ids) = match reader.identify_gap(&range).map(|frame| frame.entry) {
+                    Some(LogEntry::Record { id, .. }) => (range.end, vec![id]),
+                    Some(LogEntry::Control(_)) => (range.end, Vec::new()),
+                    None => tail_ids.identify_gap(file_number, &range),
+                };
+                if end_offset > range.start {
+                    items.push(ReplayItem::DamagedFrames(range.start..end_offset, ids));
+                }
+                if end_offset < range.end {
+                    items.push(ReplayItem::Gap(end_offset..range.end));
+                }
             }
             LogItem::Gap(_) => items.push(ReplayItem::Gap(range)),
             LogItem::Frame(frame) if matches!(frame.entry, LogEntry::Control(_)) => {
@@ -77,6 +92,7 @@ impl ReadAhead {
     pub fn take_items(
         &mut self,
         log_files: &LogFiles,
+        tail_ids: &TailIds,
         files: &FileTable,
         file_numbers: &[u32],
         (file_number, file_length): (u32, u64),
@@ -93,7 +109,7 @@ impl ReadAhead {
                 keys.extend(later_numbers.take(get_thread_count() - 1).flat_map(get_key));
             }
             self.0.extend(map_in_parallel(keys, |key| {
-                (key, read_items(log_files, key.0, key.1..key.2))
+                (key, read_items(log_files, tail_ids, key.0, key.1..key.2))
             }));
         }
         self.0.remove(&key).expect("the file was read")

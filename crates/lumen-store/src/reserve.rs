@@ -250,7 +250,11 @@ impl Store {
         // Near the quota, free space replaces the file.
         let mut max_bytes = self.get_max_reserve_bytes(&catalog, record_bytes);
         // Tombstones need no space of their own, because they shorten the next snapshot by more.
-        let required_bytes = self.get_metadata_growth_bytes(&catalog)
+        // The next snapshot frees `tail.ids`, which pays for the growth of the one after it.
+        let freed_bytes = (catalog.tail_id_bytes).min(self.get_snapshot_growth_bytes(&catalog));
+        let required_bytes = self
+            .get_metadata_growth_bytes(&catalog)
+            .saturating_sub(freed_bytes)
             + catalog.files.get_max_length()
             + get_withdrawal_reserve_bytes(&catalog)
             + state_file_bytes

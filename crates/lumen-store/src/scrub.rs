@@ -26,7 +26,7 @@ pub struct ScrubReport {
 }
 
 /// A position in a pass over the log files. The default is the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogCursor {
     file_number: u32,
     offset: u64,
@@ -93,6 +93,22 @@ impl Store {
                 Ordering::Greater => file.length,
             });
         lengths.sum()
+    }
+
+    /// Blocks. Returns `cursor`, which an earlier process has stored, if a frame starts there, and otherwise
+    /// the start of its file. After a restore it can lie within a frame, which would look damaged.
+    pub fn validate_cursor(&self, cursor: LogCursor) -> LogCursor {
+        let file_length = self.catalog.read().files.get_length(cursor.file_number);
+        let reader = LogReader::open(&self.log_files, cursor.file_number, CacheMode::Uncached);
+        match reader.scan_range(cursor.offset..file_length).next() {
+            Some(LogItem::Gap(_)) => LogCursor::from_file_number(cursor.file_number),
+            Some(LogItem::Frame(_)) => cursor,
+            // Appends can extend the file past the offset.
+            None => LogCursor {
+                offset: file_length,
+                ..cursor
+            },
+        }
     }
 
     /// Blocks. Verifies about `max_bytes` from `cursor`; returns the next cursor, or `None` at the end.

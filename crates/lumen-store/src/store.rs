@@ -16,7 +16,7 @@ use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
 use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
-use crate::replay_inputs::prepare_replay;
+use crate::replay_inputs::{prepare_replay, reset_failed_starts};
 use crate::reserve::{ReserveState, reallocate_reserve};
 use crate::sharded_index::ShardedIndex;
 use crate::withdrawal::WITHDRAWAL_TIME;
@@ -151,10 +151,15 @@ impl Store {
         // A store opens without its reserve.
         let _ = reallocate_reserve(&*file_system);
         let inputs = prepare_replay(&log_files)?;
-        let mut recovery = recover_store(&log_files, inputs.stored_end, is_from_earlier_release)?;
+        let mut recovery = recover_store(&log_files, &inputs, is_from_earlier_release)?;
+        reset_failed_starts(&*file_system);
+        let end_position = recovery.catalog.files.get_end_position();
+        let tail_ids =
+            (inputs.tail_ids).open_writer(file_system.clone(), end_position, &options)?;
         recovery.catalog.count_withdrawn_writes();
+        recovery.catalog.tail_id_bytes = tail_ids.get_length();
         let store = Self {
-            is_new: recovery.catalog.files.next_file_number() == 0,
+            is_new: recovery.is_new,
             initial_log_end: recovery.catalog.get_log_end(),
             other_file_bytes: measure_other_files(&*file_system)?.into(),
             snapshot_bytes: recovery.snapshot_bytes.into(),
@@ -164,6 +169,7 @@ impl Store {
                 options.log_file_bytes,
                 recovery.active_file,
                 recovery.log_end,
+                tail_ids,
             )?
             .into(),
             snapshot_serialization: Mutex::default(),
@@ -184,6 +190,8 @@ impl Store {
         if store.is_new {
             store.lock_writer().rotate_file(&store.catalog)?;
             store.update_reserve(0);
+            // Without `log.end`, a torn first append would look like a loss of writes.
+            store.lock_writer().sync_log_end(&store.catalog)?;
         } else {
             // After a failure, the next append or compaction resizes the reserve.
             let _ = store.trim_reserve();
@@ -349,7 +357,7 @@ impl Store {
             pending_write_count: catalog.outbox.len() as u64,
             record_bytes: catalog.totals.record_bytes,
             own_record_bytes: catalog.totals.own_record_bytes,
-            directory_bytes: self.get_directory_bytes(&catalog),
+            directory_bytes: self.get_directory_bytes(&catalog) + catalog.tail_id_bytes,
             record_read_bytes: self.log_files.record_read_bytes.load(Ordering::Relaxed),
             damaged_record_count: catalog.damage.record_count,
             missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),

@@ -12,6 +12,7 @@ use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, LogFrame, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::format_log_name;
+use crate::tail_ids::{CommitIds, TailIdWriter};
 use crate::write_ids::append_write_ids;
 use crate::{File, FileSystem, Origin, StoreError};
 
@@ -126,6 +127,7 @@ pub(crate) struct LogWriter {
     /// The tombstones of one failed deletion, whose records have already left the index.
     deferred_tombstones: Vec<LogEntry>,
     log_end: LogEndWriter,
+    pub tail_ids: TailIdWriter,
     /// The file that may take tombstones, because this process has synced a `log.end` that names it.
     tombstone_file_number: Option<u32>,
 }
@@ -136,9 +138,11 @@ impl LogWriter {
         log_file_bytes: u64,
         active_file: Option<ActiveFile>,
         log_end: LogEndWriter,
+        tail_ids: TailIdWriter,
     ) -> io::Result<Self> {
         let mut writer = Self {
             log_end,
+            tail_ids,
             tombstone_file_number: None,
             file_system,
             log_file_bytes,
@@ -303,8 +307,11 @@ impl LogWriter {
                 self.tombstone_file_number = Some(file_number);
             }
         }
-        let (mut frames, mut replicas) = (Vec::new(), Vec::new());
+        let (mut frames, mut replicas, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let result = active_file.write_batch(entries, self.log_file_bytes, |frame| {
+            if let LogEntry::Record { id, .. } = frame.entry {
+                records.push((frame.offset, id));
+            }
             if unindexed.is_some() && frame.entry.is_replica() {
                 replicas.extend(create_index_entry(file_number, &frame));
             } else {
@@ -318,9 +325,14 @@ impl LogWriter {
                 .sync_directory()
                 .inspect_err(|_| active_file.has_failed = true)?;
         }
-        active_file.length = length;
+        let range = std::mem::replace(&mut active_file.length, length)..length;
         active_file.trailer = ControlEntry::Commit;
         active_file.write_trailer();
+        self.tail_ids.add_commit(&CommitIds {
+            file_number,
+            range,
+            records,
+        });
 
         let is_record = |frame: &LogFrame| matches!(frame.entry, LogEntry::Record { .. });
         let has_new_records =
@@ -353,6 +365,7 @@ impl LogWriter {
         };
         let mut catalog = catalog.write();
         catalog.write_error = None;
+        catalog.tail_id_bytes = self.tail_ids.get_length();
         catalog.files.set_length(file_number, length);
         if self.log_end.synced_value.file_number == file_number {
             catalog.log_end_file_number = Some(file_number);

@@ -2,6 +2,7 @@
 
 mod failing_holders;
 mod restores;
+mod scrub;
 mod unwritable_voters;
 
 use std::time::Duration;
@@ -140,30 +141,6 @@ fn scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes() {
         (peer.disk()).flip_bits(LOG_NAME, get_record_offset(&peer) as u64, 1);
         sleep(Duration::from_secs(540)).await;
         assert_eq!(store.get_statistics().damaged_record_count, 1);
-    });
-}
-
-#[test]
-fn idle_scrub_reads_under_50_kb_per_second_until_it_finds_damage() {
-    run_simulation(1, async |simulation| {
-        let peer = simulation.create_peer(simulation.allocate_machine());
-        peer.configure(|config| config.store.log_file_bytes = 20 << 20);
-        let records = simulation.create_records(1500, 60_000);
-        (peer
-            .start()
-            .await
-            .store()
-            .append_records(&records, Origin::Replica))
-        .unwrap();
-        peer.shut_down().await;
-        let store = peer.start().await.store().clone();
-        // These bytes are 30 MB and 85 MB into the log.
-        peer.disk().flip_bits("records-0000001.log", 9_000_000, 1);
-        peer.disk().flip_bits("records-0000004.log", 1_000_000, 1);
-        for (seconds, expected_count) in [(120 + 30_000_000 / 50_000, 0), (80, 1), (540, 2)] {
-            sleep(Duration::from_secs(seconds)).await;
-            assert_eq!(store.get_statistics().damaged_record_count, expected_count);
-        }
     });
 }
 

@@ -81,6 +81,8 @@ fn write_outlasts_a_stall_that_is_shorter_than_its_timeout() {
     run_simulation(2, async |simulation| {
         let peers = simulation.add_peers(5).await;
         let author = &peers[0];
+        // A job keeps its latency, so a state file of the joins could stay stalled after the writes.
+        sleep(MINUTE).await;
         author.process().set_disk_latency(MINUTE);
         let writes = (0..20).map(async |index| {
             sleep(Duration::from_secs(index)).await;

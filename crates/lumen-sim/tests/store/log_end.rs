@@ -77,3 +77,37 @@ fn read_error_of_log_end_is_damage_only_if_it_outlasts_two_starts() {
         assert_eq!(damaged_ranges.len(), usize::from(is_lasting));
     }
 }
+
+#[test]
+fn bad_sector_of_log_end_fails_only_one_append() {
+    let (disk, records) = (SimulatedDisk::new(0), create_records(0..2, 100));
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    disk.set_unwritable_range(LOG_END_NAME, 0..1);
+    assert!(
+        store
+            .append_records(&records[..1], Origin::Replica)
+            .is_err()
+    );
+    store
+        .append_records(&records[1..], Origin::Replica)
+        .unwrap();
+    assert!(!store.has_disk_failed());
+}
+
+#[test]
+fn power_loss_during_the_first_append_is_no_loss() {
+    let records = create_records(0..20, 1000);
+    for (seed, operation_count) in (0..20).flat_map(|seed| (0..8).map(move |count| (seed, count))) {
+        let disk = SimulatedDisk::new(seed);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        disk.schedule_crash(
+            operation_count,
+            lumen_sim::disk::CrashKind::PowerLoss,
+            || {},
+        );
+        let _ = store.append_records(&records, Origin::Own);
+        disk.cancel_crash();
+        disk.kill_process();
+        assert!(!open_store(&disk, LOG_FILE_BYTES).has_uncounted_loss());
+    }
+}

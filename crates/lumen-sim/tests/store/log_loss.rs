@@ -160,3 +160,16 @@ fn truncation_after_a_power_loss_is_reported() {
         );
     }
 }
+
+#[test]
+fn only_log_file_that_is_moved_out_can_return_without_replacing_its_successor() {
+    let (disk, records) = (SimulatedDisk::new(0), create_records(0..20, 100));
+    let rename_file = |old_name, new_name| disk.mount().rename_file(old_name, new_name).unwrap();
+    (open_store(&disk, 1 << 20).append_records(&records[..10], Origin::Own)).unwrap();
+    rename_file(FIRST_LOG_NAME, "moved");
+    (open_store(&disk, 1 << 20).append_records(&records[10..], Origin::Own)).unwrap();
+    rename_file("moved", FIRST_LOG_NAME);
+    let store = open_store(&disk, 1 << 20);
+    assert_holds_exactly(&store, &records);
+    assert_eq!(store.get_lost_write_count(), 0);
+}

@@ -14,5 +14,6 @@ mod restores;
 mod retractions;
 mod space;
 mod support;
+mod tail_ids;
 mod verification;
 mod write_states;

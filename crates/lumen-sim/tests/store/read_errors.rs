@@ -97,16 +97,21 @@ fn records_stay_indexed_while_the_whole_disk_fails() {
 
 #[test]
 fn read_error_during_replay_is_no_torn_write() {
-    for range in (0..6)
+    let ranges = (0..6)
         .map(|page| page * 4096..page * 4096 + 1)
-        .chain([0..usize::MAX, 9000..usize::MAX])
-    {
+        .chain([0..usize::MAX, 9000..usize::MAX]);
+    for (range, has_ids) in ranges.flat_map(|range| [(range.clone(), false), (range, true)]) {
         let (disk, _, mut records) = create_pending_writes();
         disk.kill_process();
+        if !has_ids {
+            disk.mount().remove_file("tail.ids").unwrap();
+        }
         let content = disk.read_files()[FIRST_LOG_NAME].clone();
         disk.set_unreadable_range(FIRST_LOG_NAME, range);
-        let store = open_store(&disk, LOG_FILE_BYTES);
-        assert_eq!(store.take_damaged_ranges(), [AddressRange::FULL]);
+        let store = open_unreadable_store(&disk, LOG_FILE_BYTES);
+        let damaged_ranges = store.take_damaged_ranges();
+        assert!(!damaged_ranges.is_empty());
+        assert_eq!(damaged_ranges == [AddressRange::FULL], !has_ids);
         records.push(create_record(100, b"later"));
         store.append_records(&records[50..], Origin::Own).unwrap();
         run_read_retries(&store);
@@ -244,14 +249,4 @@ fn receipt_after_a_truncation_survives_a_restart() {
     store.mark_saved(&writes, Timestamp(1)).unwrap();
     let statistics = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES).get_statistics();
     assert_eq!(statistics.pending_write_count, 0);
-}
-
-#[test]
-#[should_panic(expected = "a read error ends the votes")]
-fn known_issue_read_error_during_replay_counts_as_damage_at_the_first_start() {
-    let (disk, ..) = create_pending_writes();
-    disk.set_unreadable_range(FIRST_LOG_NAME, 0..1);
-    let result = Store::open(disk.mount(), create_options(LOG_FILE_BYTES));
-    let has_damage = result.is_ok_and(|store| !store.take_damaged_ranges().is_empty());
-    assert!(!has_damage, "a read error ends the votes");
 }

@@ -266,11 +266,17 @@ fn full_disk_is_compacted_after_a_power_loss_at_any_operation() {
         disk.cancel_crash();
 
         let store = open_store(&disk, 30_000);
-        records.extend(fill_store(&store, 10_000, Origin::Replica));
+        let filled = fill_store(&store, 10_000, Origin::Replica);
+        // A refused batch that spans two log files is stored in part.
+        let start = 10_000 + filled.len() as i64;
+        let mut stored_part = create_records(start..start + 5, 295);
+        stored_part.retain(|record| store.contains_record(&record.id().prefix()));
+        records.extend(filled);
         store.delete_records(&deleted_ids).unwrap();
         finish_maintenance(&store, &disk, || {});
         records.extend(fill_store(&store, 20_000, Origin::Replica));
         assert!(records.len() >= 170, "{} records", records.len());
+        records.extend(stored_part);
         assert_holds_exactly(&open_store(&disk.clone_durable_image(), 30_000), &records);
         if is_finished && operation_count > 100 {
             return;

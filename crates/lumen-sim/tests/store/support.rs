@@ -22,6 +22,12 @@ pub fn open_store(disk: &SimulatedDisk, log_file_bytes: u64) -> Store {
     Store::open(disk.mount(), create_options(log_file_bytes)).unwrap()
 }
 
+/// Like [`open_store`] after the starts that a read error at unknown records fails.
+pub fn open_unreadable_store(disk: &SimulatedDisk, log_file_bytes: u64) -> Store {
+    let try_open = |_| Store::open(disk.mount(), create_options(log_file_bytes)).ok();
+    (0..3).find_map(try_open).expect("the third start succeeds")
+}
+
 pub fn create_record(timestamp_us: i64, payload: &[u8]) -> VerifiedRecord {
     VerifiedRecord::sign(
         &SecretKey::from_bytes([1; 32]),

@@ -41,7 +41,10 @@ fn duplicate_replaces_a_damaged_or_unreadable_copy() {
             store.append_records(&records, origin).unwrap();
             inject_fault(&disk);
             store.append_records(&records, origin).unwrap();
-            for store in [store, open_store(&disk.clone_durable_image(), 1 << 20)] {
+            for store in [
+                store,
+                open_unreadable_store(&disk.clone_durable_image(), 1 << 20),
+            ] {
                 assert_holds_exactly(&store, &records);
                 assert_eq!(store.get_statistics().pending_write_count, pending_count);
             }

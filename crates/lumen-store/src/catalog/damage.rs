@@ -33,12 +33,17 @@ impl Damage {
         self.acknowledged_count < self.finding_count
     }
 
+    /// Whether the unreported damage is at unknown addresses.
+    pub fn covers_ring(&self) -> bool {
+        self.unreported_ranges == [AddressRange::FULL]
+    }
+
     pub fn add_range(&mut self, range: AddressRange) {
         self.finding_count += 1;
         self.event_count += 1;
         if range == AddressRange::FULL || self.unreported_ranges.len() == MAX_DAMAGED_RANGE_COUNT {
             self.unreported_ranges = vec![AddressRange::FULL];
-        } else if self.unreported_ranges != [AddressRange::FULL] {
+        } else if !self.covers_ring() {
             self.unreported_ranges.push(range);
         }
     }
@@ -51,7 +56,7 @@ impl Damage {
 
     pub fn add_known_record(&mut self, id: IdPrefix) {
         self.add_record(AddressRange::new(id.address(), 1));
-        if self.unreported_ranges != [AddressRange::FULL] {
+        if !self.covers_ring() {
             self.unreported_ids.push(id);
         }
     }

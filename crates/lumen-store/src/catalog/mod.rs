@@ -80,6 +80,8 @@ pub(crate) struct Catalog {
     pub min_tombstone_position: (u32, u64),
     /// The file that the synced `log.end` names, if there is one. Not part of a snapshot.
     pub log_end_file_number: Option<u32>,
+    /// The length of `tail.ids`. Not part of a snapshot.
+    pub tail_id_bytes: u64,
     /// Why the latest commit failed, unless it lacked space. Not part of a snapshot.
     pub write_error: Option<String>,
     /// The record, tombstone and receipt IDs applied by this process.

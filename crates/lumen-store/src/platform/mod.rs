@@ -78,3 +78,12 @@ impl io::Read for PositionedReader {
         Ok(byte_count)
     }
 }
+
+/// Creates a file without a name that takes memory instead of disk space. `None` except on Linux.
+pub fn create_memory_file() -> Option<std::fs::File> {
+    #[cfg(target_os = "linux")]
+    return (rustix::fs::memfd_create("lumen", rustix::fs::MemfdFlags::CLOEXEC).ok())
+        .map(Into::into);
+    #[cfg(not(target_os = "linux"))]
+    None
+}

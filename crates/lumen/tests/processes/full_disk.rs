@@ -122,3 +122,33 @@ async fn commands_withdraw_records_on_a_full_file_system() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn replacement_works_if_the_temporary_directory_is_full() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let Some(file_system) = SmallFileSystem::mount_or_skip(directory.path())? else {
+        return Ok(());
+    };
+    let cluster = TestCluster::start(4).await?;
+    let path = directory.path().join("birds.csv");
+    let path = path.to_str().context("the path is UTF-8")?;
+    let write_rows = |row_count| {
+        let rows = (0..row_count).map(|index| format!("Heron,{index}\n"));
+        std::fs::write(path, format!("species,count\n{}", String::from_iter(rows)))
+    };
+    write_rows(1000)?;
+    get_stdout(&mut cluster.build_command(0, &["import", path]));
+    write_rows(999)?;
+    // The first rows still fit, so they must move with the file.
+    let spare_path = file_system.path.join("spare");
+    std::fs::write(&spare_path, [0; 8192])?;
+    file_system.fill_free_space()?;
+    std::fs::remove_file(spare_path)?;
+
+    let mut command = cluster.build_command(0, &["import", path, "--replace"]);
+    get_stdout(command.env("TMPDIR", &file_system.path));
+
+    let rows = get_stdout(&mut cluster.build_command(0, &["export"]));
+    assert_eq!(rows.lines().count(), 999);
+    Ok(())
+}

@@ -84,3 +84,24 @@ fn voter_that_cannot_store_its_ledger_reports_that_and_is_replaced_until_it_can(
         assert!(list_voter_ids(observer).contains(&peer.peer_id()));
     });
 }
+
+#[test]
+fn all_voters_return_after_most_disks_have_stalled_at_once() {
+    run_simulation(4, async |simulation| {
+        let peers = start_ring(&simulation, 10).await;
+        let set_latency =
+            |latency| (peers[..7].iter()).for_each(|peer| peer.process().set_disk_latency(latency));
+        set_latency(MINUTE);
+        let records = simulation.create_records(16, 100);
+        write_records(&peers[9], encode_records(&records))
+            .await
+            .unwrap();
+        sleep(MINUTE).await;
+        set_latency(Duration::from_millis(2));
+        sleep(4 * MINUTE).await;
+        for peer in &peers {
+            let status = peer.peer().get_status();
+            assert_eq!((status.min_voter_count, status.pending_write_count), (9, 0));
+        }
+    });
+}

@@ -1,0 +1,85 @@
+//! Most voters are killed, and then find a sector of their log after the snapshot destroyed or unreadable.
+
+use super::*;
+
+const LOG_NAME: &str = "records-0000000.log";
+
+fn assert_no_recovery_is_needed(inject_fault: fn(&SimulatedPeer)) {
+    run_simulation(13, async |simulation| {
+        let records = start_ring(&simulation, 8).await;
+        sleep(SETTLING_DURATION / 2).await;
+        let peers = simulation.get_peers();
+        for peer in &peers[1..] {
+            peer.kill();
+            inject_fault(peer);
+        }
+        futures::future::join_all(peers[1..].iter().map(SimulatedPeer::start)).await;
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 8);
+        for peer in &peers[1..] {
+            assert_ne!(peer.peer().get_status().store.damaged_record_count, 0);
+            assert_eq!(peer.count_missing_records(&records), 0);
+        }
+        assert_exact_reads(&simulation, &peers[1], &records).await;
+    });
+}
+
+#[test]
+fn killed_voters_with_a_zeroed_sector_need_no_recovery() {
+    assert_no_recovery_is_needed(|peer| {
+        let file = peer.disk().mount().open_file(LOG_NAME).unwrap();
+        file.write_all_at(&[0; 4096], 4096).unwrap();
+    });
+}
+
+#[test]
+fn killed_voters_with_an_unreadable_sector_need_no_recovery() {
+    assert_no_recovery_is_needed(|peer| peer.disk().set_unreadable_range(LOG_NAME, 4096..8192));
+}
+
+#[test]
+fn one_intact_copy_at_any_online_peer_restores_the_votes_of_all_voters() {
+    for is_copy_at_holder in [true, false] {
+        run_simulation(14, async |simulation| {
+            start_ring(&simulation, 32).await;
+            let mut peers = simulation.get_peers();
+            peers.sort_by_key(|peer| peer.peer().get_status().slice.length());
+            let records = simulation.create_records(20, 100);
+            peers[0].save_records(&records).await;
+            sleep(SETTLING_DURATION).await;
+            let author_slice = peers[0].peer().get_status().slice;
+            let record = (records
+                .iter()
+                .find(|record| !author_slice.contains(record.address())))
+            .unwrap();
+            let mut damaged_peers = list_voters(&simulation, record.address());
+            if is_copy_at_holder {
+                peers[0].kill();
+            } else {
+                damaged_peers = peers[1..].to_vec();
+                damaged_peers.retain(|peer| peer.has_record(record.id()));
+            }
+            for peer in &damaged_peers {
+                flip_record_byte(peer, record);
+                assert!(!matches!(
+                    peer.peer().store().read_record(&record.id()),
+                    Ok(Some(_))
+                ));
+            }
+            let is_repaired = || {
+                damaged_peers
+                    .iter()
+                    .all(|peer| peer.has_record(record.id()))
+            };
+            simulation
+                .wait_until(
+                    "the record has returned",
+                    10 * SETTLING_DURATION,
+                    is_repaired,
+                )
+                .await;
+            sleep(SETTLING_DURATION).await;
+            assert!(peers[1].peer().find_missing_quorums().await.is_empty());
+        });
+    }
+}
