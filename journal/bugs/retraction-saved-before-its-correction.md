@@ -19,3 +19,7 @@ file may have been changed back by then: the peer would withdraw a row that a la
 **A second case,** left open by the first fix and found by its developer, a model. An edit of over 3 cells without a key is not paired: it is a row that is gone and a new one, and its old record went at once.
 Such a record now waits while a new row that succeeds no record is pending. A private row does not wait, and neither does a deletion beside only paired corrections.
 The test is `replacement_keeps_a_record_while_an_edit_that_it_cannot_pair_is_pending`.
+
+**A third case,** found by reading, by a model. After a formula has renumbered the keys, a record's successor is another observation, and its own row can still be pending under a new key.
+So pairing no longer matters: every withdrawal of a saved record that is not private waits until no row of the file is pending. One pending row thus defers all corrections, and deletions too: after a deletion, the last key looks deleted, although its row has moved up.
+The test is `replacement_keeps_a_record_whose_row_is_pending_under_another_key`.

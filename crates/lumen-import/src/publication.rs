@@ -277,17 +277,13 @@ async fn defer_withdrawals(
         .chain((plan.withdrawals.iter()).filter_map(|(_, index)| plan.record_ids[(*index)?]));
     submitter.save_records(earlier_ids.collect()).await?;
     let (pending_ids, refused_ids) = submitter.list_unsaved_ids().await?;
-    // An edit that is too large to be paired looks like a row that is gone and a new one.
-    let successors = withdrawals.iter().filter_map(|it| it.1.successor);
-    let successor_ids = IdSet::from_iter(successors.map(|id| id.prefix()));
-    let has_unpaired_row = !pending_ids.is_subset(&successor_ids);
+    // Any new row can be the new version: a large edit is not paired, and a formula renumbers the keys.
     let mut planned = plan.withdrawals.iter();
-    let is_deferred =
-        |(_, retraction): &mut Withdrawal| match retraction.successor.map(|id| id.prefix()) {
-            _ if planned.next().is_some_and(is_urgent) => false,
-            Some(id) => pending_ids.contains(&id) || refused_ids.contains(&id),
-            None => has_unpaired_row,
-        };
+    let is_deferred = |(_, retraction): &mut Withdrawal| {
+        let is_refused =
+            (retraction.successor).is_some_and(|id| refused_ids.contains(&id.prefix()));
+        !planned.next().is_some_and(is_urgent) && (is_refused || !pending_ids.is_empty())
+    };
     Ok(withdrawals.extract_if(.., is_deferred).collect())
 }
 

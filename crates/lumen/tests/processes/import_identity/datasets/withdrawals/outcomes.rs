@@ -48,11 +48,11 @@ async fn replacement_withdraws_a_record_only_once_its_correction_is_saved() -> R
     importer.run_command(0, "pause");
     for _ in 0..2 {
         let mut command = importer.build_import("a.csv --replace", &edited);
-        assert_failure(&mut command, 4, "Still public: 1 corrected record");
+        assert_failure(&mut command, 4, "Still public: 2 corrected records");
     }
     importer.run_command(0, "resume");
     importer.wait_until_saved(0).await?;
-    importer.assert_species(&["Egret", "Heron", "Ophrys", "Swan"]);
+    importer.assert_species(&["Coot", "Egret", "Heron", "Ophrys", "Swan"]);
     assert!(importer.list_problem_codes().contains("unfinished_import"));
     importer.assert_new_count("a.csv --replace", &edited, 0);
     importer.assert_species(&["Egret", "Ophrys", "Swan"]);
@@ -312,5 +312,33 @@ async fn dataset_is_not_reported_as_withdrawn_while_its_pending_records_can_retu
     );
     importer.run_command(0, "status --dismiss-lost-writes");
     importer.run_command(0, "withdraw --dataset a");
+    Ok(())
+}
+
+#[tokio::test]
+async fn replacement_keeps_a_record_whose_row_is_pending_under_another_key() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", "occurrenceID,species\n1,Heron\n2,Coot\n", 2);
+    // The successor of the heron is saved between the two runs.
+    for (rows, expected) in [
+        ("1,Egret\n2,Coot\n", "Still public: 1 "),
+        ("1,Egret\n2,Heron\n", "Still public: 2 "),
+    ] {
+        importer.run_command(0, "pause");
+        let table = format!("occurrenceID,species\n{rows}");
+        assert_failure(
+            &mut importer.build_import("a.csv --replace", &table),
+            4,
+            expected,
+        );
+        importer.run_command(0, "resume");
+        importer.wait_until_saved(0).await?;
+    }
+    importer.assert_new_count(
+        "a.csv --replace",
+        "occurrenceID,species\n1,Egret\n2,Heron\n",
+        0,
+    );
+    importer.assert_species(&["Egret", "Heron"]);
     Ok(())
 }
