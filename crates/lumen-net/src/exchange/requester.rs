@@ -188,7 +188,7 @@ impl<'a> OutgoingRequest<'a> {
             (self.network).compute_retransmission_delay(&peer_id, min_delay, retransmission_count)
         };
         let mut timer = pin!(sleep(compute_delay(0)));
-        let (mut retransmission_count, mut reply_count) = (0_u32, 0);
+        let (mut retransmission_count, mut retransmission_times) = (0, Vec::new());
         let (mut reassembly, mut response_token) = (Reassembly::default(), None);
         loop {
             let (reply, byte_count) = tokio::select! {
@@ -200,6 +200,7 @@ impl<'a> OutgoingRequest<'a> {
                 },
                 () = &mut timer => {
                     retransmission_count += 1;
+                    retransmission_times.push(Instant::now());
                     let missing = reassembly.get_missing_set();
                     match response_token {
                         Some(_) if !self.network.load.try_retry(RetryClass::Foreground, 1) => {}
@@ -220,15 +221,19 @@ impl<'a> OutgoingRequest<'a> {
             let (token, fragment) = match reply {
                 ExchangeReply::Response { token, fragment } => (token, fragment),
                 ExchangeReply::Pending | ExchangeReply::Busy => {
-                    reply_count += 1;
+                    // The request was not lost, and its handler is slow.
+                    retransmission_times.clear();
                     continue;
                 }
                 ExchangeReply::Closed => return Err(NetError::Closed),
                 ExchangeReply::StreamRequired => return Ok(None),
             };
             if response_token.is_none() {
-                let timeout_count = retransmission_count.saturating_sub(reply_count);
-                self.network.load.add_response(&peer_id, timeout_count);
+                // A retransmission within the last round trip is not the one that has been answered.
+                let round_trip_time = exchanges.senders.lock().get_round_trip_time(&peer_id);
+                let loss_count = retransmission_times
+                    .partition_point(|time| time.elapsed() >= round_trip_time * 3 / 4);
+                self.network.load.add_response(&peer_id, loss_count as u32);
                 retransmission_count = 0;
                 timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
@@ -272,8 +277,10 @@ impl NetworkState {
         retransmission_count: u32,
     ) -> Duration {
         let round_trip_time = self.exchanges.senders.lock().get_round_trip_time(peer_id);
-        let failure_count = retransmission_count / self.load.get_loss_factor();
-        let backoff = min_delay * failure_count.clamp(1, MAX_BACKOFF_FACTOR);
+        // The transmissions within any timeout then all fail as rarely as on a path with little loss.
+        let loss_factor = self.load.get_loss_factor();
+        let failure_count = retransmission_count / loss_factor;
+        let backoff = min_delay * failure_count.clamp(1, MAX_BACKOFF_FACTOR) / loss_factor;
         backoff.max(2 * round_trip_time)
             + 2 * self.get_queuing_delay()
             + self.load.get_receive_delay()

@@ -179,7 +179,9 @@ impl ShortStreamDriver {
             return true;
         }
         self.retransmission_count += 1;
-        if self.retransmission_count > MAX_RETRANSMISSION_COUNT {
+        if self.retransmission_count
+            > MAX_RETRANSMISSION_COUNT * self.network.load.get_loss_factor()
+        {
             return false;
         }
         if (self.network.load).try_retry_peer(RetryClass::Foreground, &self.address.peer_id) {
