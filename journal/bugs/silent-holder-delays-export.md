@@ -24,7 +24,8 @@ Once one step has overtaken a holder, all steps that wait for it move on. A hold
 
 ## Related delays
 
-- **Open:** a listing takes 50 s to fail after its peer has lost the network. `known_issue_listing_fails_late_after_the_loss_of_the_network`
+- **Fixed:** a listing took 50 s to fail after its peer had lost the network, because each generation of steps waited for its own timeouts. The steps now share one: 16 s without a quorum and without a received byte.
+  With a timeout per step, it still took 24 s. An outage of 16 s thus leaves the rest of a running export uncovered, and not only its running steps. `listing_fails_within_20_seconds_after_the_loss_of_the_network`
 - **Open:** a reader that has not measured its link does not overtake a holder that sends 4 kB/s. `known_issue_holder_just_above_the_minimum_rate_is_not_hedged`
   Allowing one trial on an unmeasured link fixed that test, but made reads `unavailable` and listings uncovered for a reader with 10 kB/s. Requiring a quick probe before the trial did not prevent that. Both were reverted.
 - **Did not reproduce:** three holders that send a large store slowly were said to hold a catch-up for 30 minutes. That was read from the code before quorums. In simulation the catch-up takes 14 s: `honest_sources_replace_three_holders_that_send_a_large_store_slowly`.

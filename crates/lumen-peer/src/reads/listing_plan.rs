@@ -83,10 +83,11 @@ pub(super) async fn plan_steps(reads: &Reads, mut range: StepRange) -> Vec<StepR
     ranges
 }
 
-/// Whether this peer has no neighborhood, also after the wait for one.
+/// Whether this peer is isolated, or has no neighborhood also after the wait for one.
 pub(super) async fn is_offline(reads: &Reads, address: Address) -> bool {
-    !reads.services.membership.get_neighborhood().is_known
-        && find_step_holders(reads, address).await.is_none()
+    reads.isolation.check_isolation(&reads.services.network)
+        || !reads.services.membership.get_neighborhood().is_known
+            && find_step_holders(reads, address).await.is_none()
 }
 
 /// `None` if the look-up fails. An offline peer waits for its neighborhood only once.
@@ -96,11 +97,11 @@ async fn find_step_holders(reads: &Reads, address: Address) -> Option<Arc<Holder
     if epoch.is_some() && epoch == *reads.offline_epoch.lock() {
         return None;
     }
-    let result = reads
-        .services
-        .membership
-        .find_holders(address, Freshness::Cached)
-        .await;
+    let result = tokio::select! {
+        biased;
+        result = (reads.services.membership).find_holders(address, Freshness::Cached) => result,
+        () = reads.isolation.wait_for_isolation(&reads.services.network) => return None,
+    };
     if matches!(result, Err(NetError::Timeout)) && epoch.is_some() {
         *reads.offline_epoch.lock() = epoch;
     }

@@ -259,6 +259,7 @@ async fn run_step(
             biased;
             () = &mut large_record_found => None,
             result = scan_holders(&group, holders, query) => Some(result),
+            () = reads.isolation.wait_for_isolation(&reads.services.network), if holders.is_some() => continue,
         };
         let Some((scan, undecided)) =
             result.filter(|_| large_record_found.now_or_never().is_none())
@@ -267,6 +268,9 @@ async fn run_step(
             continue;
         };
         share.transferred_bytes = group.progress.get_totals().byte_count as usize;
+        if undecided.is_empty() {
+            reads.isolation.record_quorum();
+        }
         if undecided.is_empty() || is_exclusive || !share.is_link_congested() {
             return (scan, undecided);
         }

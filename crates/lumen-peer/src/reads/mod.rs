@@ -5,6 +5,7 @@ mod coverage;
 mod filter_cache;
 mod hedging;
 mod id_summary;
+mod isolation;
 mod listing;
 mod listing_plan;
 mod listing_step;
@@ -38,6 +39,7 @@ use tokio::time::Instant;
 pub(crate) use self::coverage::measure_coverage;
 use self::filter_cache::FilterCache;
 pub use self::id_summary::IdSummary;
+use self::isolation::IsolationDetector;
 pub(crate) use self::listing::list_records;
 use self::listing_window::ListingWindow;
 pub(crate) use self::message::RetractionCursor;
@@ -168,6 +170,7 @@ pub(crate) struct Reads {
     read_permits: Semaphore,
     listing_permits: Semaphore,
     listing_window: ListingWindow,
+    isolation: IsolationDetector,
     /// The holders whose response took long. Reads and listing steps ask them last.
     slow_holders: RecentPeers,
     trial_limiter: TrialLimiter,
@@ -196,6 +199,7 @@ impl Reads {
             ingest,
             read_permits: Semaphore::new(MAX_READ_COUNT),
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
+            isolation: IsolationDetector::default(),
             listing_window: ListingWindow::default(),
             slow_holders: RecentPeers::default(),
             trial_limiter: TrialLimiter::default(),

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use lumen_sim::{Direction, LinkProfile, run_simulation};
+use lumen_sim::{LinkProfile, run_simulation};
 use tokio::time::{Instant, sleep};
 
 use crate::catch_up::append_records;
-use crate::reads::silent_holders::measure_failing_listing;
 
 #[test]
 #[should_panic(expected = "although holders on fast links have the record")]
@@ -42,16 +41,4 @@ fn known_issue_holder_just_above_the_minimum_rate_is_not_hedged() {
             }
         });
     }
-}
-
-#[test]
-#[should_panic(expected = "to report its uncovered ranges")]
-fn known_issue_listing_fails_late_after_the_loss_of_the_network() {
-    let duration = measure_failing_listing(|simulation, peers| {
-        (simulation.network()).partition_machines([peers[19].machine()], Direction::Both);
-    });
-    assert!(
-        duration.as_secs() < 20,
-        "the listing took {duration:?} to report its uncovered ranges"
-    );
 }

@@ -236,7 +236,7 @@ fn holder_with_stalled_reads_delays_concurrent_listings_by_two_hedge_delays() {
 }
 
 /// Starts 20 peers with records, and returns how long a listing of the last takes after `add_fault`.
-pub fn measure_failing_listing(add_fault: fn(&Simulation, &[SimulatedPeer])) -> Duration {
+fn measure_failing_listing(add_fault: fn(&Simulation, &[SimulatedPeer])) -> Duration {
     run_simulation(1, async |simulation| {
         simulation.set_replication(5);
         let peers = simulation.add_peers(20).await;
@@ -260,4 +260,16 @@ fn steps_that_need_a_stalled_disk_do_not_each_wait_for_it() {
         stall_disks(&peers[..12]);
     });
     assert!(duration < Duration::from_secs(120), "{duration:?}");
+}
+
+#[test]
+fn listing_fails_within_20_seconds_after_the_loss_of_the_network() {
+    let duration = measure_failing_listing(|simulation, peers| {
+        (simulation.network())
+            .partition_machines([peers[19].machine()], lumen_sim::Direction::Both);
+    });
+    assert!(
+        duration.as_secs() < 20,
+        "the listing took {duration:?} to report its uncovered ranges"
+    );
 }
