@@ -63,4 +63,9 @@ At 60% they recover in time from no trigger, and the tests are expected failures
 - A backlog of verification or of the disk is not reported, unless it delays datagrams.
 - Timeouts still grow with the inferred queuing delay, and the outbox keeps its own limit on concurrent retries.
 - `hundredfold_burst_on_unequal_processors_ends_within_15_seconds` has little margin: its slowest write takes 18 to 29.6 s of 30 (5 seeds). With a target of 80 ms instead of the present 65, 3 of those seeds left writes on 4 machines but unsaved. The slow write is untraced.
-- At 456f4e5d, `test_ring_recovers_from_a_burst` and `test_outboxes_drain_after_all_requests_have_stopped` still failed, in one run each, although scripts with the same steps passed. That is untraced.
+
+## The two large tests
+
+At 456f4e5d, `test_ring_recovers_from_a_burst` and `test_outboxes_drain_after_all_requests_have_stopped` failed in one run each. They ran an unoptimized build, and the scripts that passed a release build.
+That failure did not repeat at da8844b4. With a release build, they and the three other cases of their file passed. With an unoptimized one, the first passed, and the second once failed before its trigger, when the core reached 92%, and once passed with 380 peers.
+Other work on the host changes the normal load of one ring between 31% and 79% of its core, so the likely cause is a core without spare capacity. The tests now take `LUMEN_BINARY`, and are expected to pass.

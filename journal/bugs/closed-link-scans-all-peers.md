@@ -9,6 +9,8 @@ A joiner whose datagram gets no answer repeats it over TCP. So once the founder 
 Neither the age limit nor the busy reply can act before a datagram is read. The local join storms have 300 peers, for which the scan is free.
 
 The founder first fell behind for another reason, which is **open**: its slice stayed long. It had run 28,000 rounds in 160 s, and had 532 kB of voter histories.
+That did not repeat. Its slice was under 1% of the ring 16 s after the first of 2,000 simulated joins at 125 per second, and shrank steadily under 900 real joins at 15 per second.
+By reading, a public peer with a long slice was every joiner's preferred source. Catch-up now dials a holder last whose target range lies elsewhere. No test shows that.
 
 **Fix.** A link records whether it has carried another peer's packets than those of its own. Only then are all peers scanned, which leaves the few links to forwarders.
 

@@ -65,7 +65,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                 state.expire_timers();
             }
             let (own_id, now, links) = (state.own.peer_id(), state.now, &mut state.links);
-            links.advance_time(now, queuing_delay);
+            links.advance_time(now, queuing_delay, load.get_peak_backlog());
             for (link_id, changes) in links.start_pushes(own_id, &state.view, now) {
                 executor.spawn_detached(push_to_link(membership.clone(), link_id, changes));
             }

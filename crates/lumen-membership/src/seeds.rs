@@ -63,7 +63,7 @@ impl SeedState {
 ///
 /// With `is_first_attempt`, each responder names the public peers nearest to `target`, which are
 /// contacted too. The likely sources of the catch-up are dialed, so that their handshakes overlap the
-/// transfer of the view.
+/// transfer of the view, unless the ring is busy.
 pub(super) fn contact_seeds(
     membership: &Arc<Membership>,
     addresses: Vec<PeerAddress>,
@@ -124,6 +124,9 @@ impl Seeds {
     }
 
     fn dial_peer(&self, address: &PeerAddress) {
+        if self.membership.network.load().is_ring_busy() {
+            return;
+        }
         let (network, address) = (self.membership.network.clone(), address.clone());
         (self.membership.environment.executor).spawn_detached(async move {
             drop(network.open_stream(&address, Service::Membership).await)

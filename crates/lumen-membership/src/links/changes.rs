@@ -20,6 +20,10 @@ use crate::view::{Member, View};
 
 /// The budget of pushes and comparisons repays one datagram in this time, or in the queuing delay.
 const DATAGRAM_INTERVAL: Duration = Duration::from_millis(330);
+/// It is also this multiple of the ring's backlog, up to [`MAX_BACKLOG_INTERVAL`]. A later comparison
+/// costs no more, and covers the changes of all that were omitted.
+const BACKLOG_FACTOR: u32 = 16;
+const MAX_BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
 /// Suffices for a join, for a suspicion with its refutation, and for the loss of an introducer.
 const MAX_PUSH_DEBT: usize = 64;
 /// A round of pushes with more datagrams, or with more failing links, starts a burst of
@@ -47,8 +51,10 @@ impl HeartbeatLink {
 
 impl HeartbeatLinks {
     /// Repays the budgets. Call it before the `start_` methods.
-    pub fn advance_time(&mut self, now: Instant, queuing_delay: Duration) {
-        (self.change_budget).advance_time(now, DATAGRAM_INTERVAL.max(queuing_delay));
+    pub fn advance_time(&mut self, now: Instant, queuing_delay: Duration, ring_backlog: Duration) {
+        let backlog_interval = MAX_BACKLOG_INTERVAL.min(BACKLOG_FACTOR * ring_backlog);
+        let interval = DATAGRAM_INTERVAL.max(queuing_delay).max(backlog_interval);
+        self.change_budget.advance_time(now, interval);
         (self.shortcut_budget).advance_time(now, SHORTCUT_REPAYMENT_INTERVAL);
     }
 
@@ -203,4 +209,23 @@ impl HeartbeatLinks {
             (!changes.is_empty()).then_some((link_id, changes))
         }))
     }
+}
+
+#[test]
+fn backlog_below_an_overload_slows_comparisons_down() {
+    let count_comparisons = |backlog_ms| {
+        let (mut links, link_id, start) =
+            (HeartbeatLinks::default(), PeerId([1; 32]), Instant::now());
+        links.record_heartbeat(link_id, AddressRange::FULL, AddressRange::EMPTY, start);
+        links.change_budget.raise_debt(MAX_COMPARISON_DEBT);
+        let compare_views = |step: &u32| {
+            let now = start + TYPICAL_ROUND_TRIP * *step;
+            links.advance_time(now, Duration::ZERO, Duration::from_millis(backlog_ms));
+            links.record_response(link_id, AddressRange::FULL, now);
+            links.request_comparison(link_id);
+            links.start_comparison(now).is_some()
+        };
+        (0..620).filter(compare_views).count()
+    };
+    assert_eq!([20, 100, 2000].map(count_comparisons), [62, 12, 10]);
 }

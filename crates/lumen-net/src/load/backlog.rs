@@ -112,6 +112,9 @@ impl Backlogs {
 
     /// The backlog of the busiest contacts, because a mean would miss an overload of the public peers.
     fn summarize_reports(&self, now: Instant, includes_minority: bool) -> Duration {
+        if self.reports.iter().all(|report| report.backlog.is_zero()) {
+            return Duration::ZERO;
+        }
         let mut backlogs = [Duration::ZERO; MAX_REPORT_COUNT];
         for (backlog, report) in backlogs.iter_mut().zip(&self.reports) {
             if !report.backlog.is_zero() {

@@ -137,6 +137,8 @@ pub(super) struct LoadController {
     peak_seconds: f64,
     /// The peak of the queuing delay while a listing ran, which that may have caused.
     listing_peak_seconds: f64,
+    /// The peak of the backlog of most contacts.
+    backlog_peak_seconds: f64,
     saved_record_count: f64,
     /// The end and the cost of the latest request, if it ended in time.
     timely_request: Option<(Instant, usize)>,
@@ -159,6 +161,7 @@ impl LoadController {
             timer_delays: Default::default(),
             peak_seconds: 0.0,
             listing_peak_seconds: 0.0,
+            backlog_peak_seconds: 0.0,
             saved_record_count: 0.0,
             timely_request: None,
             slowed_at: None,
@@ -173,6 +176,8 @@ impl LoadController {
         self.peak_seconds = self
             .get_present_delay_seconds()
             .max(self.peak_seconds * decay);
+        self.backlog_peak_seconds =
+            (self.backlog_peak_seconds * decay).max(broad_backlog.as_secs_f64());
         self.listing_peak_seconds *= decay;
         if self.buckets[Priority::Listing as usize].running_count > 0 {
             let delay_seconds = self.get_queuing_delay().as_secs_f64();
@@ -227,7 +232,7 @@ impl LoadController {
         let timer_delay = *timer_delays.select_nth_unstable(TIMER_DELAY_COUNT / 2).1;
         let mut delay = (self.round_trips).get_queuing_delay(self.now, ESTIMATE_LIFETIME);
         if timer_delay >= MIN_SHORTAGE_DELAY {
-            let factor = match self.was_slowed_within(SHEDDING_DURATION) {
+            let factor = match self.is_ring_busy() {
                 true => TIMER_DELAY_FACTOR,
                 false => 1,
             };
@@ -237,6 +242,15 @@ impl LoadController {
             delay = delay.max(self.ring_backlog);
         }
         delay
+    }
+
+    pub fn get_peak_backlog(&self) -> Duration {
+        Duration::from_secs_f64(self.backlog_peak_seconds)
+    }
+
+    /// Whether a backlog of most contacts has slowed requests down in the last seconds.
+    pub fn is_ring_busy(&self) -> bool {
+        self.was_slowed_within(SHEDDING_DURATION)
     }
 
     pub fn get_last_queuing_delay(&self) -> Duration {
@@ -305,7 +319,7 @@ impl LoadController {
         let rate = (self.saved_record_count / DECAY_SECONDS).max(min_rate);
         let is_queue_full = unsaved_count as f64 / rate > max_seconds
             && self.peak_seconds > MAX_NORMAL_BACKLOG.as_secs_f64();
-        match is_queue_full || !has_permit && self.was_slowed_within(SHEDDING_DURATION) {
+        match is_queue_full || !has_permit && self.is_ring_busy() {
             true => Err(OVERLOAD_PAUSE),
             false => Ok(()),
         }
@@ -344,7 +358,10 @@ impl LoadController {
         match priority {
             Priority::Write | Priority::Request => self.ring_backlog.as_secs_f64(),
             // A transfer keeps the disk and the link busy by design, and its checks follow at once.
-            Priority::Poll | Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
+            Priority::Poll | Priority::CatchUp => self
+                .get_queuing_delay()
+                .as_secs_f64()
+                .max(self.backlog_peak_seconds),
             Priority::Maintenance => self.peak_seconds,
             // A client waits, so the peak of other work that has ended does not count.
             Priority::Listing => self

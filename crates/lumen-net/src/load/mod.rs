@@ -169,6 +169,17 @@ impl Load {
         self.backlogs.lock().get_ring_backlog(Instant::now()) > MAX_NORMAL_BACKLOG
     }
 
+    /// The recent peak of the backlog of most contacts. Work that ignored a backlog below an overload
+    /// would keep it just there, where it refuses writes.
+    pub fn get_peak_backlog(&self) -> Duration {
+        self.lock_controller().get_peak_backlog()
+    }
+
+    /// Whether backlogs have recently slowed writes down. Speculative requests would then add to them.
+    pub fn is_ring_busy(&self) -> bool {
+        self.lock_controller().is_ring_busy()
+    }
+
     /// Reports how long this peer, as a holder, took to verify and store `byte_count` bytes.
     pub fn add_service_time(&self, duration: Duration, byte_count: usize) {
         (self.lock_controller()).add_service_time(duration, byte_count);

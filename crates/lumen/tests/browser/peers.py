@@ -8,7 +8,8 @@ import subprocess
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[4]
-BINARY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/lumen"
+DEBUG_BINARY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/lumen"
+BINARY = Path(os.environ.get("LUMEN_BINARY", DEBUG_BINARY)).absolute()
 MARKUP = '<img src=x onerror="alert(1)"><b>&amp;</b>'
 
 

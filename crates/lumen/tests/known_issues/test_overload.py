@@ -1,7 +1,7 @@
-"""Overload that outlasts its trigger, because peers answer only requests that have expired.
+"""An overload ends with its trigger.
 
-The design's load keeps one core about half busy with `PEER_COUNT` peers. Raise that on a faster
-processor, where the ring can recover by chance.
+Set `LUMEN_BINARY` to a release build. With `PEER_COUNT` peers, the design's load keeps one core
+a quarter to half busy. An unoptimized build on a shared host can saturate it without any trigger.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from cluster import FIRST_PORT, Cluster, Peer
-from expected_failures import expect_failure, poll_until, require_setup, wait_for_setup
+from expected_failures import poll_until, require_setup, wait_for_setup
 from hosts import Namespace
 
 pytestmark = [pytest.mark.large, pytest.mark.timeout(1800)]
@@ -28,7 +28,6 @@ READS_PER_PEER_SECOND = 0.05
 RECOVERY_TIMEOUT_S = 180
 # The upper half of each subnet is behind a firewall.
 SUBNETS = ("198.18.0.0/23", "198.18.2.0/23")
-EXPIRED_REQUESTS = "the queues hold more than any timeout, and retries refill them"
 
 
 class ClientLoad:
@@ -114,14 +113,12 @@ def load(cluster: Cluster, namespace: Namespace) -> Iterator[ClientLoad]:
         yield load
 
 
-@expect_failure(EXPIRED_REQUESTS)
 def test_ring_recovers_from_a_burst(load: ClientLoad, is_control: bool) -> None:
     load.send_requests(20, write_factor=1 if is_control else 10)
 
     load.check_recovery()
 
 
-@expect_failure("late pongs cause further pings, which keep the queues full")
 def test_outboxes_drain_after_all_requests_have_stopped(load: ClientLoad, is_control: bool) -> None:
     load.send_requests(20, write_factor=1 if is_control else 10)
     load.send_requests(60)
@@ -132,7 +129,6 @@ def test_outboxes_drain_after_all_requests_have_stopped(load: ClientLoad, is_con
     )
 
 
-@expect_failure(EXPIRED_REQUESTS)
 def test_loaded_ring_recovers_from_a_partition_into_halves(
     namespace: Namespace, load: ClientLoad, is_control: bool
 ) -> None:
@@ -145,7 +141,6 @@ def test_loaded_ring_recovers_from_a_partition_into_halves(
 
 
 @pytest.mark.parametrize("percent", [30, 100])
-@expect_failure(EXPIRED_REQUESTS)
 def test_loaded_ring_recovers_from_a_mass_return(
     load: ClientLoad, is_control: bool, percent: int
 ) -> None:

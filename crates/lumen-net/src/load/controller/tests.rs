@@ -246,3 +246,11 @@ fn late_timers_count_once_while_the_contacts_are_idle() {
     (0..TIMER_DELAY_COUNT).for_each(|_| controller.add_timer_delay(Duration::from_millis(300)));
     assert_eq!(controller.get_queuing_delay().as_millis(), 300);
 }
+
+#[test]
+fn polls_and_catch_ups_yield_to_a_backlog_that_refuses_writes() {
+    for priority in [Priority::Poll, Priority::CatchUp] {
+        assert!(count_started_work(priority, 0, 190) < 300);
+        assert!(count_started_work(priority, 0, 60) > 900);
+    }
+}

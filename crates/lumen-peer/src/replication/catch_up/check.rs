@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::sources::{MAX_SOURCE_COUNT, is_major_source};
+use super::sources::{MAX_SOURCE_COUNT, is_major_source, is_withdrawing};
 use super::transfer::FinishedUnit;
 use crate::membership::PeerRecord;
 use crate::replication::frame::Purpose;
@@ -85,9 +85,13 @@ impl QuorumCheck {
         self.transfer.clone().now_or_never().is_some()
     }
 
-    /// Asks the senior holders, unless the histories would be known before the end of the transfer anyway.
+    /// Asks the senior holders, unless the histories would be known before the end of the transfer anyway,
+    /// or the ring is busy.
     fn request_speculative_sketches(&self) -> BTreeMap<PeerId, SpeculativeSketch> {
         let replication = &self.replication;
+        if replication.services.network.load().is_ring_busy() {
+            return BTreeMap::new();
+        }
         let ranges = subtract_ranges(self.ranges.clone(), replication.slice.list_lagging_ranges());
         let index = replication.services.store.get_index();
         let ranges = Vec::from_iter(ranges.into_iter().filter(|it| index.count_range(*it) > 0));
@@ -102,7 +106,9 @@ impl QuorumCheck {
             Some((peer_id, SpeculativeSketch { range, response }))
         };
         let voters = (holders.iter()).filter(|peer| {
-            is_major_source(peer, &ranges) && is_likely_voter(peer, holders, &ranges)
+            is_major_source(peer, &ranges)
+                && !is_withdrawing(peer, &ranges)
+                && is_likely_voter(peer, holders, &ranges)
         });
         voters.filter_map(request_sketch).collect()
     }
@@ -120,6 +126,10 @@ impl QuorumCheck {
             let mut parts = (self.ranges.iter()).flat_map(|it| ledger.histories().iter_parts(*it));
             view.is_some_and(|view| parts.all(|(_, history)| view.suggests_quorum(history)))
         };
+        // The ballots correct an outdated history too, at the cost of a round trip.
+        if self.replication.services.network.load().is_ring_busy() && suggests_quorums() {
+            return;
+        }
         let wait_for_quorums = async {
             // Outdated voters can be online too, so the first answer is awaited in any case.
             let _ = timeout(FIRST_HISTORY_TIMEOUT, changes.changed()).await;

@@ -81,6 +81,12 @@ pub(super) fn is_major_source(peer: &PeerRecord, ranges: &[AddressRange]) -> boo
     length * TARGET_SOURCE_COUNT as u64 >= ranges.iter().map(|range| range.length()).sum()
 }
 
+/// Whether `peer` means to vote nowhere in `ranges`. A founder keeps a long slice until it has handed
+/// over its votes, and would otherwise serve every join of the ring meanwhile.
+pub(super) fn is_withdrawing(peer: &PeerRecord, ranges: &[AddressRange]) -> bool {
+    !ranges.iter().any(|range| range.overlaps(peer.target_range))
+}
+
 fn is_source_needed(
     source: &CatchUpSource,
     usable: &[&CatchUpSource],
@@ -246,6 +252,7 @@ impl Sources {
         undialed.sort_by_cached_key(|source| {
             (
                 source.penalty,
+                is_withdrawing(&source.peer, ranges),
                 !is_major_source(&source.peer, ranges),
                 !source.peer.address.is_public,
             )

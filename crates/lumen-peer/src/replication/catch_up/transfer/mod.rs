@@ -217,6 +217,8 @@ impl Transfer<'_> {
             .map(|it| sample.estimate_transfer_time(*it, 0));
         if transfer_times.sum::<Duration>() > MIN_LARGE_TRANSFER_TIME {
             Demand::Large
+        } else if self.replication.services.network.load().is_ring_busy() {
+            Demand::None
         } else if sample.missing_count > 0
             || !self.replication.services.store.get_index().is_empty()
         {
