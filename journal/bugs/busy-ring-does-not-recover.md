@@ -1,4 +1,7 @@
-# A busy ring does not recover from a partition into many groups (open)
+# A busy ring does not recover from a partition into many groups
+
+Later changes ended this. With a release build on 3 cores of a loaded machine, both tests passed in one run each, in 320 s and 154 s with their set-ups, so they are no longer expected failures.
+Which change did it was not measured. The rest of this entry describes the state before them.
 
 **Found by** the stress tester, a model, with real processes.
 
@@ -34,7 +37,7 @@ so it does not show whether the ring recovers.
 
 **Cost** (arithmetic). Under a queuing delay of 5 s, a dead peer is removed after about 150 s instead of 80 s. A busy peer promotes a range up to 10 s later.
 
-**Tests.** `test_ring_recovers_from_a_partition_into_many_groups` is expected to fail. Single mechanisms are tested in `rules/overload.rs`, `judgment_pacing.rs`,
+**Tests.** `test_ring_recovers_from_a_partition_into_many_groups` and `test_ring_recovers_from_a_restart_of_all_peers`, with `LUMEN_LARGE_TESTS=1`. Single mechanisms are tested in `rules/overload.rs`, `judgment_pacing.rs`,
 `suspicion_timeout_follows_the_peak_of_an_overload`, `overload_explains_a_silence_of_16_queuing_delays` and `responses_after_20_seconds_count_only_in_a_rising_overload`.
 No test fails without the changes to the order and pace of rounds; `group_that_merges_under_overload_shrinks_and_becomes_complete` only shows that they let a merge end.
 

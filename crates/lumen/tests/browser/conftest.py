@@ -5,7 +5,6 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from expected_failures import skip_failed_setup
 from peers import start_cluster
 
 TIMEOUT_MS = 90_000
@@ -27,8 +26,6 @@ CHROMIUM_ARGUMENTS = [
 FIREFOX_PREFERENCES = {"network.dns.disabled": True, "network.proxy.type": 0}
 
 expect.set_options(timeout=TIMEOUT_MS)
-
-pytest_runtest_setup = pytest_runtest_call = skip_failed_setup
 
 
 def pytest_configure(config):

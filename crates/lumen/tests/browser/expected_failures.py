@@ -1,15 +1,12 @@
 """What the tests of open bugs share, here and in `../known_issues`.
 
 Such a test asserts only the promised behavior. Its set-up raises no `AssertionError`, so a failed
-set-up cannot pass for the bug: it skips the test.
+set-up cannot pass for the bug: it fails the test.
 """
 
-import subprocess
 import time
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 
-import httpx
-import playwright.sync_api
 import pytest
 
 
@@ -17,28 +14,8 @@ class SetupError(Exception):
     """The test did not reach the state in which it checks its promise."""
 
 
-SETUP_ERRORS = (
-    SetupError,
-    OSError,
-    subprocess.SubprocessError,
-    httpx.HTTPError,
-    playwright.sync_api.Error,
-    # pytest-timeout raises this one.
-    pytest.fail.Exception,
-)
-
-
-@pytest.hookimpl(wrapper=True)
-def skip_failed_setup(item: pytest.Item) -> Generator[None, None, None]:
-    try:
-        return (yield)
-    except SETUP_ERRORS as error:
-        if item.get_closest_marker("xfail"):
-            pytest.skip(f"the set-up of {item.name} failed: {type(error).__name__}: {error}")
-        raise
-
-
 def expect_failure(reason: str, strict: bool = False) -> pytest.MarkDecorator:
+    """Pass `strict` if the bug shows in every run, so that a test that passes is a failure."""
     return pytest.mark.xfail(raises=AssertionError, reason=reason, strict=strict)
 
 

@@ -5,13 +5,13 @@
 
 import contextlib
 import os
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from cluster import Cluster
-from expected_failures import SetupError, skip_failed_setup
 from hosts import Host, Namespace
 from internet import Internet
 from peers import BINARY
@@ -40,9 +40,6 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
     items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
 
 
-pytest_runtest_setup = pytest_runtest_call = skip_failed_setup
-
-
 @pytest.fixture
 def is_control(pytestconfig: pytest.Config) -> bool:
     return pytestconfig.getoption("control")
@@ -60,14 +57,18 @@ def cluster(tmp_path: Path, local_host: Host) -> Cluster:
     return Cluster(tmp_path, local_host)
 
 
+def skip_without_namespace_tools() -> None:
+    if os.geteuid() != 0 or not all(map(shutil.which, ["ip", "nft"])):
+        pytest.skip("namespaces need root, ip and nft")
+
+
 @pytest.fixture
 def namespace(local_host: Host) -> Namespace:
+    skip_without_namespace_tools()
     return Namespace(local_host.exit_stack)
 
 
 @pytest.fixture
 def internet(local_host: Host) -> Internet:
-    try:
-        return Internet(local_host.exit_stack)
-    except SetupError as error:
-        pytest.skip(str(error))
+    skip_without_namespace_tools()
+    return Internet(local_host.exit_stack)

@@ -1,4 +1,4 @@
-"""Rings with many peers per core, which overload themselves after a fault."""
+"""Rings with many peers per core recover from a fault."""
 
 import os
 import time
@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster import FIRST_PORT, Cluster, Peer
-from expected_failures import expect_failure, poll_until, wait_for_setup
+from expected_failures import poll_until, wait_for_setup
 from hosts import Namespace
 
 pytestmark = [pytest.mark.large, pytest.mark.timeout(1800)]
@@ -35,7 +35,6 @@ def check_recovery(peers: list[Peer], timeout_s: int) -> None:
     assert poll_until(lambda: all(map(is_recovered, peers)), timeout_s), peers[:3]
 
 
-@expect_failure("views and slices grow in the merge, and the ring stays congested")
 def test_ring_recovers_from_a_partition_into_many_groups(
     cluster: Cluster, namespace: Namespace, is_control: bool
 ) -> None:
@@ -56,7 +55,6 @@ def test_ring_recovers_from_a_partition_into_many_groups(
     check_recovery(cluster.peers, 180)
 
 
-@expect_failure("the checks of all ranges congest the ring")
 def test_ring_recovers_from_a_restart_of_all_peers(
     cluster: Cluster, namespace: Namespace, is_control: bool
 ) -> None:

@@ -20,7 +20,7 @@ def test_isolated_peer_refuses_a_future_record(cluster: Cluster, is_control: boo
     assert response.status_code == 400, response.text
 
 
-@expect_failure("machine IDs need no proof")
+@expect_failure("machine IDs need no proof", strict=True)
 def test_one_machine_cannot_save_a_write(cluster: Cluster) -> None:
     """One member runs 4 peers on one machine, each with another `--machine-id`."""
     author, *_ = cluster.add_peers(4)
@@ -46,7 +46,7 @@ def test_range_completes_without_one_of_its_last_holders(
 
 
 @pytest.mark.timeout(200)
-@expect_failure("neither peer has a working address of the other")
+@expect_failure("neither peer has a working address of the other", strict=True)
 def test_peers_meet_after_all_their_addresses_have_changed(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
