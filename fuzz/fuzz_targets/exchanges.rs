@@ -1,6 +1,6 @@
 //! Packets of exchanges and short streams, received by a network that serves requests and awaits one response.
 //!
-//! Each part of the input is: delay, exchange number, clock, packet body. The harness adds the
+//! Each part of the input is: delay, exchange number, clock, packet body, backlog. The harness adds the
 //! exchange ID, and replaces [`TOKEN_PLACEHOLDER`] by the latest token of a response.
 #![no_main]
 
@@ -130,12 +130,26 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
 
 /// Each seed is checked against the target, so that a change of the format is noticed.
 fn create_seeds() -> Vec<Vec<u8>> {
-    let insert_clock = |part: Vec<u8>| [&part[..2], &[0; CLOCK_BYTES], &part[2..]].concat();
-    let encode_request =
-        |index, byte| vec![1, 1, REQUEST_TAG, Service::Read as u8, 1, index, 2, 1, byte];
+    let add_clock_and_backlog =
+        |part: Vec<u8>| [&part[..2], &[0; CLOCK_BYTES], &part[2..], &[0]].concat();
+    // The fields are the service, a timeout of 10 s and a fragment of one byte.
+    let encode_request = |index, byte| {
+        vec![
+            1,
+            1,
+            REQUEST_TAG,
+            Service::Read as u8,
+            1,
+            40,
+            index,
+            2,
+            1,
+            byte,
+        ]
+    };
     let resume = [&[2, 1, RESUME_TAG][..], &TOKEN_PLACEHOLDER, &[0x7f]].concat();
     let request_seed = [encode_request(0, 1), encode_request(1, 20), resume]
-        .map(insert_clock)
+        .map(add_clock_and_backlog)
         .join(SEPARATOR);
     let encode_response = |index, data: [u8; 2]| {
         [
@@ -147,7 +161,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         .concat()
     };
     let response_seed = [encode_response(0, [3, 2]), encode_response(1, *b"ok")]
-        .map(insert_clock)
+        .map(add_clock_and_backlog)
         .join(SEPARATOR);
     // The fields are the service, the token, the received set and a segment of one byte.
     let encode_segment = |index, byte| {
@@ -155,7 +169,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         [&head[..], &[9; 8], &[0, 1, index, 0, 1, byte]].concat()
     };
     let stream_seed = [encode_segment(1, 20), encode_segment(0, 1)]
-        .map(insert_clock)
+        .map(add_clock_and_backlog)
         .join(SEPARATOR);
     let run_seed =
         |seed| run_simulation(0, async |simulation| send_packets(&simulation, seed).await);

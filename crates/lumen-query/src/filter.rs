@@ -111,6 +111,10 @@ impl Filter {
         if !predicates.clone().all(Predicate::has_finite_numbers) {
             return Err(QueryError("a number of the filter is not finite".into()));
         }
+        // It would match every payload, also one that is no JSON object.
+        if groups.is_empty() {
+            return Err(QueryError("the filter has no condition".into()));
+        }
         // The limit of names then bounds the conditions too.
         if groups.iter().any(Vec::is_empty) || conditions.clone().any(|it| it.field.0.is_empty()) {
             return Err(QueryError("a condition of the filter has no field".into()));

@@ -194,6 +194,8 @@ fn deserialization_restores_a_filter_and_enforces_the_limits() {
     let repeated = serde_json::Value::from(vec![json[0].clone(); 65]);
     let error = serde_json::from_value::<Filter>(repeated).unwrap_err();
     assert!(error.to_string().contains("limit is 64"), "{error}");
+    let error = serde_json::from_str::<Filter>("[]").unwrap_err();
+    assert!(error.to_string().contains("no condition"), "{error}");
 }
 
 #[test]
