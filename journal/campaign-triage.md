@@ -19,7 +19,7 @@ Each row is one campaign of `lumen-sim run`. A seed replays only on its own buil
 | 1000800233 | A request without a response | The scenario. Churn had replaced the peers that an outage was to start, so its clients waited for an online peer, and the end of the faults for the clients. | Fixed in the scenario |
 | 1000800298 | A chunk stays `partial` | Among 200 peers, an early one whose slice was 60% of the ring lacked 9 online peers near the far end of its view, for 20 minutes after a restart of all. It also kept dropping them as voters. Why no link repaired its view is unknown. | Open |
 | 1000731090 | `lumen recover` after one loss | Not traced: its build had neither the log of the histories nor the fix for three voters. All quotas were full and one machine was lost, as in 1000721355. | Unknown |
-| 1000900338 | A pending write on 1 machine | The checker. The record was dated 299 s ahead, and 8 ms after its submission the clocks were stepped by up to 240 s. P4 then lets the holders refuse it, but the checker takes the limit at the submission. | The checker is unchanged |
+| 1000900338 | A pending write on 1 machine | The checker. The record was dated 299 s ahead, and 8 ms after its submission the clocks were stepped by up to 240 s. P4 then lets the holders refuse it, but the checker takes the limit at the submission. | Fixed in the checker |
 | 1000902075 | `lumen recover` after one loss | Flipped bits in several logs. One address, that of a damaged record, had no quorum, although its 9 voters were online. Why no intact copy restored their votes was not traced. | Open |
 | 1000902355 | A write still pending over 60 s after the faults | Not traced. Its author was in a stale group behind a partition, and all machines were suspended for 5 hours. | Open |
 

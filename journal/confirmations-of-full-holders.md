@@ -29,6 +29,6 @@ What completeness does give is a spare, whole source for the range. So it stays 
 
 ## The checks
 
-The checker still inspects the disks for 4 fsynced copies after deletions. It now also counts a `partial` holder as a confirmer, but only one that has had the address for 3 minutes on a disk that the test has impaired. That includes slow disks, failing fsyncs and any quota, so the rule is looser than the product's.
+The checker still inspects the disks for 4 fsynced copies after deletions. It now also counts a `partial` holder as a confirmer, but only one that has had the address for 3 minutes on a disk whose quota or capacity the test has lowered. The checker cannot see the room that is left, so the rule is still looser than the product's.
 Of 40 simulated runs with full quotas, the earlier rule had rejected 4, for nothing else. Requiring 3 minutes online still rejected one, in which suspends did not restart the product's timer.
 An [earlier exception](strict-checker.md) had accepted any store that had been full. The tests of merging full rings now count every record's copies every 5 s.

@@ -37,8 +37,9 @@ plant_bug ack-before-fsync 'crash-in-disk-operation Durability.* is not fsynced'
 plant_bug replicas-on-one-machine 'pair-destruction Durability.* are on 3 machines' \
     lumen-peer/src/writes/tally.rs 'machine_ids.insert(&self.signers[ballot].0.machine_id)' \
     'machine_ids.insert(&self.signers[ballot].0.machine_id) | true'
+# A deletion without any confirmation counts as expired, so one is required.
 plant_bug deletion-before-handoff 'full-quotas Durability.* deleted record' \
-    lumen-peer/src/repair/confirmations.rs 'machine_ids.len() >= self.required_count' 'true'
+    lumen-peer/src/repair/confirmations.rs 'machine_ids.len() >= self.required_count' '!machine_ids.is_empty()'
 plant_bug no-signature-check 'random-crash Integrity.*(invalid_signature|forged)' \
     lumen-peer/src/ingest.rs 'verify_batch(records)' \
     'records.into_iter().map(|bytes| lumen_core::Record::decode(bytes)

@@ -218,6 +218,7 @@ impl Run {
                     | Observation::PeerOffline { peer_id }
                     | Observation::SliceChanged { peer_id, .. }
                     | Observation::DiskImpaired { peer_id, .. }
+                    | Observation::SpaceLimited { peer_id }
                     | Observation::LinkImpaired { peer_id, .. }
                     | Observation::DiskLost { peer_id }
                     | Observation::DiskDamaged { peer_id }),

@@ -10,8 +10,8 @@ use std::time::Duration;
 use lumen_core::ranges::iter_complete_ranges;
 use lumen_core::{AddressRange, PeerId, RING_LENGTH, RecordId, Timestamp};
 use lumen_sim::checker::{
-    Event, Inventory, JudgedPeers, Observation, Property, ReadOutcome, Report, WriteOutcome,
-    check_history,
+    Event, Inventory, JudgedPeers, ListingScope, Observation, Property, ReadOutcome, Report,
+    WriteOutcome, check_history,
 };
 use rayon::prelude::*;
 
@@ -45,7 +45,9 @@ pub(super) fn check_shards(
             Entry::Write { record_index, .. } | Entry::Read { record_index, .. } => {
                 get_record_id(run, &generator, record_index).address()
             }
-            Entry::Observed(Observation::Listing { ref scope, .. }) => scope.first_id.address(),
+            Entry::Observed(Observation::Listing { ref scope, .. }) if !is_export(scope) => {
+                scope.first_id.address()
+            }
             Entry::CaughtUp {
                 peer_id,
                 started_at,
@@ -57,7 +59,8 @@ pub(super) fn check_shards(
                     .push(started_at..*time);
                 continue;
             }
-            Entry::Leave { .. } | Entry::Observed(Observation::Recovered { .. }) => {
+            Entry::Leave { .. }
+            | Entry::Observed(Observation::Recovered { .. } | Observation::Listing { .. }) => {
                 (shard_entries.iter_mut()).for_each(|entries| entries.push((*time, entry)));
                 continue;
             }
@@ -103,6 +106,11 @@ pub(super) fn check_shards(
         .enumerate()
         .map(check_shard)
         .collect()
+}
+
+/// An export spans the ring, so each shard judges its own part.
+fn is_export(scope: &ListingScope) -> bool {
+    scope.since.is_some()
 }
 
 fn get_record_id(run: &Run, generator: &RecordGenerator, record_index: u64) -> RecordId {
@@ -270,6 +278,12 @@ impl Shard<'_> {
         } = &mut observation
         {
             self.named_peers.insert(*peer_id);
+            if is_export(scope) {
+                ids.retain(|id| self.range.contains(id.address()));
+                let known_ids = scope.known_ids.iter().copied();
+                scope.known_ids =
+                    (known_ids.filter(|id| self.range.contains(id.address()))).collect();
+            }
             ids.retain(|id| {
                 let rank = self.run.table.sorted_ids.binary_search(id);
                 scope.first_id > id.prefix()

@@ -467,7 +467,12 @@ fn missing_and_unfinished_machines_are_errors() {
 
 #[test]
 fn incremental_export_may_neither_skip_nor_repeat_a_record() {
-    for (second_start, is_correct) in [(9, false), (10, true), (11, false)] {
+    // The first run ends in the first shard, or in the last one.
+    let cases = [(9, false), (10, true), (11, false)];
+    for (is_late, (second_start, is_correct)) in [false, true]
+        .into_iter()
+        .flat_map(|is_late| cases.map(|case| (is_late, case)))
+    {
         let mut network = IdealNetwork::new();
         let generator = RecordGenerator::new(&network.plan);
         let is_stored = |id: &_| {
@@ -484,9 +489,10 @@ fn incremental_export_may_neither_skip_nor_repeat_a_record() {
             .collect();
         ids.sort();
         let time = network.plan.get_end();
+        let offset = if is_late { ids.len() - 20 } else { 0 };
         for (ids, uncovered_ranges) in [
-            (&ids[..10], vec![AddressRange::FULL]),
-            (&ids[second_start..], Vec::new()),
+            (&ids[..offset + 10], vec![AddressRange::FULL]),
+            (&ids[offset + second_start..], Vec::new()),
         ] {
             let entry = Entry::Exported {
                 peer_id: get_peer_id(7),
@@ -541,6 +547,31 @@ fn confirmed_answer_without_a_saved_retraction_is_a_violation() {
         };
         network.add_entry(7, saved_at, entry);
         assert_eq!(network.find_violated_properties(), expected);
+    }
+}
+
+#[test]
+fn only_two_lost_disks_of_its_holders_excuse_the_answer_about_a_withdrawn_record() {
+    let id = lumen_core::RecordId([1; 32]);
+    for (holder_numbers, is_wrong) in [([0, 1], false), ([0, HOLDER_COUNT], true)] {
+        let mut network = IdealNetwork::new();
+        let (saved_at, time) = (network.plan.get_load_end(), network.plan.get_end());
+        for number in holder_numbers {
+            let peer_index = get_holder_index(id.address(), number);
+            let peer_id = get_peer_id(peer_index);
+            let loss = Entry::Observed(Observation::DiskLost { peer_id });
+            network.add_entry(peer_index, saved_at, loss);
+        }
+        let entry = Entry::WithdrawalChecked {
+            peer_id: get_peer_id(7),
+            id,
+            saved_at,
+            read: WithdrawalAnswer::Record,
+            listing: WithdrawalAnswer::Retraction,
+        };
+        network.add_entry(7, time, entry);
+        let properties = network.find_violated_properties();
+        assert_eq!(properties.contains(&Property::Retraction), is_wrong);
     }
 }
 

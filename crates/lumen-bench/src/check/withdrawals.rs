@@ -1,5 +1,6 @@
 //! Judges the answers about records whose withdrawal was saved.
 
+use lumen_core::Timestamp;
 use lumen_sim::checker::{Observation, Property, Violation};
 
 use super::run::Run;
@@ -21,8 +22,12 @@ pub(super) fn check_withdrawals(run: &Run, violations: &mut Vec<Violation>) -> u
         else {
             continue;
         };
-        // A recovery can abandon the retraction, and so can two old disks.
-        let lost_peers = (run.peers.values()).filter(|it| it.has_lost_data_during(saved_at..time));
+        // A recovery can abandon the retraction, and so can two old disks of its holders.
+        let lost_peers = run.peers.values().filter(|peer| {
+            peer.has_lost_data_during(saved_at..time)
+                && (peer.iter_slices(Timestamp::MIN..time))
+                    .any(|slice| slice.range().contains(id.address()))
+        });
         if has_recovery && time >= run.plan.get_recovery_time() || lost_peers.count() > 1 {
             continue;
         }

@@ -41,7 +41,7 @@ const MAX_INSPECTION_ATTEMPT_COUNT: usize = 5;
 /// One peer in this many has each limit. It is prime, so that every kind of host has some.
 const LIMIT_PERIOD: usize = 11;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(120);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct ObservedPeer<'a> {
     machine: &'a Machine,
@@ -190,6 +190,7 @@ impl<'a> ObservedPeer<'a> {
                 peer_id,
                 is_impaired,
             })?;
+            self.record_observation(|peer_id| Observation::SpaceLimited { peer_id })?;
         }
         Ok(())
     }

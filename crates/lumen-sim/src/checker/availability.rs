@@ -62,8 +62,9 @@ pub(super) fn get_admissible_writes<'a>(
 pub(super) fn check_replication(timeline: &Timeline, report: &mut Report) {
     let mut failed_writes = Vec::new();
     for write in get_admissible_writes(timeline) {
-        let is_judged =
-            is_author_usable(timeline, &write) && are_replicas_reachable(timeline, &write);
+        let is_judged = is_author_usable(timeline, &write)
+            && stays_admissible(timeline, &write)
+            && are_replicas_reachable(timeline, &write);
         report.add_case(Property::Availability, write.author_id, is_judged);
         report.replicable_write_count += u64::from(is_judged);
         match write.outcome {
@@ -134,6 +135,12 @@ fn is_savable(timeline: &Timeline, write: &AdmissibleWrite) -> bool {
     !timeline.is_partitioned_during(recent)
         && count_distinct_machines(failed_peers.into_iter()) <= 1
         && count_distinct_machines(holders) >= REQUIRED_MACHINE_COUNT
+}
+
+/// Whether no clock was set back during the request so far that P4 lets the holders refuse the record.
+fn stays_admissible(timeline: &Timeline, write: &AdmissibleWrite) -> bool {
+    let bounds = get_timestamp_limit_bounds(timeline, write.author, write.interval);
+    (timeline.records[&write.id].verification.as_ref()).is_ok_and(|it| *it <= bounds.start)
 }
 
 /// Whether the peer is online with a working disk and link throughout `interval`.

@@ -45,6 +45,8 @@ pub enum Observation {
     DiskDamaged { peer_id: PeerId },
     /// The peer's disk started or ceased to be full, failing or slow.
     DiskImpaired { peer_id: PeerId, is_impaired: bool },
+    /// The peer's impaired disk has a low quota or capacity, until it ceases to be impaired.
+    SpaceLimited { peer_id: PeerId },
     /// Traffic between `machines` and all others is blocked in at least one direction.
     Partitioned { machines: BTreeSet<MachineName> },
     /// Every partition ended.

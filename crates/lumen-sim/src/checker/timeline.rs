@@ -103,6 +103,7 @@ pub(super) struct PeerTimeline<'a> {
     unreachable_ids: Series<Option<&'a BTreeSet<PeerId>>>,
     online: Series<bool>,
     impaired: Series<bool>,
+    pub limited_space: Series<bool>,
     pub slow_link: Series<bool>,
     pub slices: Series<Slice>,
     pub ticket_contacts: Series<&'a [PeerId]>,
@@ -544,10 +545,16 @@ impl<'a> Timeline<'a> {
             Observation::DiskImpaired {
                 peer_id,
                 is_impaired,
-            } => self
-                .get_peer_mut(peer_id)
-                .impaired
-                .set_value(time, *is_impaired),
+            } => {
+                let peer = self.get_peer_mut(peer_id);
+                peer.impaired.set_value(time, *is_impaired);
+                if !is_impaired {
+                    peer.limited_space.set_value(time, false);
+                }
+            }
+            Observation::SpaceLimited { peer_id } => {
+                (self.get_peer_mut(peer_id).limited_space).set_value(time, true)
+            }
             Observation::LinkImpaired {
                 peer_id,
                 is_impaired,

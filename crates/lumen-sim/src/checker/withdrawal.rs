@@ -22,18 +22,19 @@ const MAX_CONFIRMATION_SECONDS: u64 = 300;
 /// Whether, at a time in the last 5 minutes of `interval`, `peer` had held `address` for
 /// [`MIN_BLOCKED_DURATION`] with a disk that the test had made full, and was online and `partial` there.
 fn was_blocked(peer: &PeerTimeline, address: Address, interval: Interval) -> bool {
+    let has_limited_space = |interval| peer.limited_space.get_values(interval).any(|it| *it);
     let is_blocked_at = |time| {
         let instant = Interval::from_instant(time);
         let blocked_interval = instant.extend_backward(MIN_BLOCKED_DURATION);
-        peer.is_impaired_during(Interval::from_instant(blocked_interval.start))
-            && peer.is_impaired_during(instant)
+        has_limited_space(Interval::from_instant(blocked_interval.start))
+            && has_limited_space(instant)
             && (peer.get_states(address, blocked_interval)).all(|it| it.is_some())
             && peer.is_online_throughout(instant)
             && (peer.get_states(address, instant)).all(|it| it == Some(ChunkState::Partial))
     };
     let times = (0..=MAX_CONFIRMATION_SECONDS)
         .map(|seconds| interval.end.saturating_sub(Duration::from_secs(seconds)));
-    peer.is_impaired_during(interval)
+    has_limited_space(interval)
         && (times.take_while(|time| *time >= interval.start)).any(is_blocked_at)
 }
 

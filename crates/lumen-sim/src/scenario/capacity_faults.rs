@@ -51,7 +51,7 @@ pub(super) async fn fill_quotas(cluster: &Cluster<'_>) {
     let mut peers = cluster.simulation.get_online_peers();
     peers.retain(|peer| peer.index() != author.index());
     for peer in &peers {
-        cluster.mark_disk_impaired(peer);
+        cluster.mark_space_limited(peer);
         cluster.set_quota(peer, quota_bytes * cluster.draw_number(80..120) / 100);
         cluster
             .start_peers(std::slice::from_ref(peer), 0.5..2.0)

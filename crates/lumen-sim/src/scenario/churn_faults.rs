@@ -122,7 +122,7 @@ pub(super) async fn shrink_all_holders(cluster: &Cluster<'_>) {
             cluster.leave_network(peer, LEAVE_TIMEOUT).await;
         } else {
             // A store above its quota refuses records like a full disk.
-            cluster.mark_disk_impaired(peer);
+            cluster.mark_space_limited(peer);
             cluster.set_quota(
                 peer,
                 peer.disk().get_used_bytes() * cluster.draw_number(30..100) / 100,

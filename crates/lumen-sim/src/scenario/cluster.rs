@@ -207,7 +207,12 @@ impl<'a> Cluster<'a> {
         }
         // An erased peer has a new ID but keeps its lowered quota.
         if self.is_disk_impaired(peer) {
-            self.mark_disk_impaired(peer);
+            let mut quota_bytes = 0;
+            peer.configure(|config| quota_bytes = config.store.quota_bytes);
+            match quota_bytes < StoreOptions::default().quota_bytes {
+                true => self.mark_space_limited(peer),
+                false => self.mark_disk_impaired(peer),
+            }
         }
         if self.slow_links.borrow().contains_key(&peer.index()) {
             self.record_link_state(peer, true);
@@ -368,6 +373,13 @@ impl<'a> Cluster<'a> {
                 peer_id: peer.peer_id(),
                 is_impaired: true,
             });
+    }
+
+    /// Like [`Self::mark_disk_impaired`], for a low quota or capacity.
+    pub fn mark_space_limited(&self, peer: &SimulatedPeer) {
+        self.mark_disk_impaired(peer);
+        let peer_id = peer.peer_id();
+        (self.simulation).record_observation(Observation::SpaceLimited { peer_id });
     }
 
     pub fn repair_disk(&self, peer: &SimulatedPeer) {

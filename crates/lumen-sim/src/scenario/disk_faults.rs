@@ -111,6 +111,7 @@ async fn impair_disks(cluster: &Cluster<'_>, impair: impl Fn(&SimulatedPeer)) {
 
 pub(super) async fn fill_disks(cluster: &Cluster<'_>) {
     impair_disks(cluster, |peer| {
+        cluster.mark_space_limited(peer);
         peer.disk().set_capacity(Some(
             peer.disk().get_used_bytes() + cluster.draw_number(0..2000),
         ))

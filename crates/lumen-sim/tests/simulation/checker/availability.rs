@@ -230,3 +230,25 @@ fn failed_write_counts_unless_its_author_has_left_and_not_restarted() {
         1
     );
 }
+
+#[test]
+fn write_needs_no_replicas_if_a_clock_step_during_its_request_makes_it_a_future_one() {
+    let count_underreplicated_writes = |record_lead_seconds: i64, step_seconds: i64| {
+        let write = Observation::Write {
+            peer_id: get_peer_id(0),
+            started_at: Timestamp(SAVE_SECONDS * 1_000_000),
+            record: (create_record(SAVE_SECONDS + record_lead_seconds).bytes()).to_vec(),
+            outcome: create_pending_outcome(&[]),
+        };
+        let step = Observation::ClockSet {
+            machine: "1".into(),
+            offset_us: -240_000_000,
+        };
+        let history = (History::new().add_event(SAVE_SECONDS + step_seconds, step))
+            .add_event(SAVE_SECONDS + 30, write);
+        check_history(&history.events).underreplicated_write_count
+    };
+    assert_eq!(count_underreplicated_writes(299, 1), 0);
+    assert_eq!(count_underreplicated_writes(59, 1), 1);
+    assert_eq!(count_underreplicated_writes(299, 31), 1);
+}

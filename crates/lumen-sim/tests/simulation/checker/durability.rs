@@ -146,7 +146,7 @@ fn deletion_needs_4_complete_holders() {
 
 #[test]
 fn partial_holder_confirms_a_deletion_only_after_3_minutes_with_a_full_disk() {
-    for (is_impaired, seconds, is_wrong) in [
+    for (is_full, seconds, is_wrong) in [
         (false, 10, true),
         (true, 10, true),
         (true, 175, true),
@@ -167,12 +167,16 @@ fn partial_holder_confirms_a_deletion_only_after_3_minutes_with_a_full_disk() {
                 ChunkState::Syncing,
             );
         }
+        if is_full {
+            history = history.add_event(SAVE_SECONDS + 1, Observation::SpaceLimited { peer_id });
+        }
+        // A disk that is only slow or failing excuses nothing.
         let history = history
             .add_event(
                 SAVE_SECONDS + 1,
                 Observation::DiskImpaired {
                     peer_id,
-                    is_impaired,
+                    is_impaired: true,
                 },
             )
             .add_slice(SAVE_SECONDS + 2, 3, AddressRange::FULL, ChunkState::Partial)
