@@ -425,7 +425,7 @@ pub struct Coverage {
 pub struct RecoveryParameters {
     /// Change nothing, and only report the ranges without a quorum; by default false.
     pub dry_run: Option<bool>,
-    /// Recover even if most remembered neighbors are unreachable, or none is remembered; by default false.
+    /// Recover even if most remembered voters are unreachable, or none is remembered; by default false.
     pub force: Option<bool>,
 }
 

@@ -74,8 +74,8 @@ pub struct ImportOptions {
     /// Add the column import_source with this value, so that no row equals one of another file
     #[arg(long, value_name = "NAME")]
     pub source: Option<String>,
-    /// Where to look for published rows; by default `network` after `key import`, after a restore of
-    /// the data directory, or once the key is seen in use elsewhere, and otherwise `local`
+    /// Where to look for published rows; by default `network` after `key import`, after damage or a
+    /// restore of the data directory, or once the key is seen in use elsewhere, and otherwise `local`
     #[arg(long, value_name = "SCOPE")]
     pub duplicate_check: Option<DuplicateCheck>,
     /// The file's format

@@ -115,7 +115,7 @@ class Client:
         """Restarts every range without a quorum, and returns the fields of `POST /v1/recover`.
 
         Records that only the missing voters have are absent until one of them returns. Without
-        `force`, raises `partition_suspected` if most remembered neighbors are unreachable.
+        `force`, raises `partition_suspected` if most remembered voters are unreachable.
         """
         parameters = {"dry_run": dry_run, "force": force}
         response = self._send_request("POST", "/v1/recover", parameters, timeout_s=timeout_s)

@@ -22,7 +22,7 @@ pub(super) struct RecoverArguments {
     /// Change nothing; list the ranges without a quorum, and the machines that would be abandoned
     #[arg(long)]
     dry_run: bool,
-    /// Recover even if most of this peer's remembered neighbors are unreachable, or it remembers none
+    /// Recover even if most of this peer's remembered voters are unreachable, or it remembers none
     #[arg(long)]
     force: bool,
 }
@@ -98,7 +98,7 @@ fn format_report(report: &RecoveryReport, arguments: &RecoverArguments) -> Strin
         ));
         if report.was_partition_suspected && !arguments.force {
             lines.push(
-                "It would need --force: most of this peer's remembered neighbors are unreachable or it remembers none, so this \
+                "It would need --force: most of this peer's remembered voters are unreachable or it remembers none, so this \
                 side of the network may be the one that is cut off."
                     .into(),
             );
