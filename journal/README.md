@@ -64,4 +64,4 @@ These entries describe mechanisms or figures that are **gone**.
 | Kind | Entries |
 |---|---|
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [retraction-fault-test](retraction-fault-test.md), [release-0.3.0-scripts-and-upgrades](release-0.3.0-scripts-and-upgrades.md), [release-0.3.0-check](release-0.3.0-check.md) |
-| Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [test-change-review-10](test-change-review-10.md), [test-change-review-11](test-change-review-11.md), [test-change-review-12](test-change-review-12.md), [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
+| Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [test-change-review-10](test-change-review-10.md), [test-change-review-11](test-change-review-11.md), [test-change-review-12](test-change-review-12.md), [test-change-review-13](test-change-review-13.md), [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |

@@ -140,7 +140,8 @@ fn compressed_files_give_the_payloads_of_their_content() {
 
 #[test]
 fn one_of_several_files_must_be_selected() {
-    let cases = "more.zip ~ rights_of_way.csv ~ b.csv | | error pass --table $
+    let cases = "1.jpg | | cells Heron,1
+        more.zip ~ rights_of_way.csv ~ b.csv | | error pass --table $
         b.csv | --table a.csv --table b.csv | error one at a time
             | --table b.csv | cells Pond,2";
     assert_files(

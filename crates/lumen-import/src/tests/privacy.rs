@@ -206,3 +206,18 @@ fn known_issue_private_row_without_a_known_mark_is_published() {
     let is_questioned = results.iter().any(Result::is_err);
     assert!(is_questioned, "every private row is published");
 }
+
+#[test]
+#[should_panic(expected = "the copy of the position is published")]
+fn known_issue_copy_of_a_dropped_position_in_another_notation_is_published() {
+    let file = "species,lat,site\nEagle,51.123451,51°07′24.42″N\n";
+    let result = validate_content(file, "--drop-columns lat");
+    assert!(result.is_err(), "the copy of the position is published");
+}
+
+#[test]
+#[should_panic(expected = "the row is withheld")]
+fn known_issue_column_that_only_looks_like_a_flag_withholds_its_rows() {
+    let result = validate_content("species,permission\nHeron,yes\nStork,verbal\n", "");
+    assert!(result.is_ok(), "the row is withheld");
+}

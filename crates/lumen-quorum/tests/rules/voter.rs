@@ -127,3 +127,13 @@ fn an_upgrade_supersedes_a_failed_try_but_no_other_origin() {
         );
     }
 }
+
+#[test]
+fn a_lineage_is_an_origin_only_once_its_founder_has_installed_other_voters() {
+    let first = create_history(1, [0]);
+    let proposed = first.add_proposal(&create_configuration(2, 0..3), 0);
+    for (history, is_origin) in [(proposed, false), (create_history(2, 0..3), true)] {
+        let origins = create_state(1, &history).ledger().list_origins();
+        assert_eq!(!origins.is_empty(), is_origin, "{history:?}");
+    }
+}

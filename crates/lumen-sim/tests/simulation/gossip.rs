@@ -14,9 +14,6 @@ use tokio::time::sleep;
 use crate::catch_up::append_records;
 use crate::placement::{replicate_records, wait_until_saved};
 
-/// Joiners become voters within this time, by rounds that must also transfer the records in flight.
-const VOTER_CHANGE_DURATION: Duration = Duration::from_secs(5);
-
 async fn wait_for_convergence(simulation: &Simulation, records: &[VerifiedRecord]) {
     let peers = simulation.get_online_peers();
     let has_converged = || {
@@ -244,7 +241,6 @@ fn gossip_leaves_a_slow_uplink_to_the_outbox() {
         };
         simulation.network().set_link_profile(4, slow_link);
         let author = simulation.add_peers(5).await[4].peer();
-        sleep(VOTER_CHANGE_DURATION).await;
         let records = simulation.create_records(1000, 3000);
         let encoded = records.iter().map(|record| record.bytes().clone());
         author

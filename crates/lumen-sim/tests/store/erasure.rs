@@ -83,6 +83,25 @@ fn power_loss_that_garbles_the_pages_of_an_erasure_loses_no_neighbor() {
 }
 
 #[test]
+#[should_panic(expected = "a durable record is lost")]
+fn known_issue_power_loss_that_garbles_the_page_of_an_append_damages_earlier_records() {
+    let (disk, records) = (SimulatedDisk::new(0), create_distinct_records(2));
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    (store.append_records(&records[..1], Origin::Replica)).unwrap();
+    let image = disk.clone_durable_image();
+    (store.append_records(&records[1..], Origin::Replica)).unwrap();
+    let [durable, cached] = [&image, &disk].map(|it| it.read_files()[FIRST_LOG_NAME].clone());
+    for (index, page) in durable.chunks(PAGE_BYTES).enumerate() {
+        if cached.chunks(PAGE_BYTES).nth(index) != Some(page) {
+            overwrite_log(&image, &vec![0xa5; page.len()], index * PAGE_BYTES);
+        }
+    }
+    let store = open_store(&image, LOG_FILE_BYTES);
+    let has_record = store.contains_record(&records[0].id().prefix());
+    assert!(has_record, "a durable record is lost");
+}
+
+#[test]
 fn torn_erasure_of_an_earlier_release_is_finished_also_after_a_write_error() {
     let (disk, records) = (SimulatedDisk::new(0), create_distinct_records(5));
     let store = open_store(&disk, LOG_FILE_BYTES);

@@ -189,6 +189,12 @@ fn cluster_whose_sole_voter_has_restarted_keeps_running_for_a_recovery() -> Resu
 
 #[test]
 fn cluster_without_its_last_holders_keeps_running_for_a_recovery() -> Result<()> {
+    // The other peer remembers the founder as the sole voter, or no voter.
+    check_start_without_the_founder(&["peer-1/slice.state"])?;
+    check_start_without_the_founder(&["peer-1/slice.state", "peer-1/voters.state"])
+}
+
+fn check_start_without_the_founder(removed_names: &[&str]) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let _guard = ClusterGuard(directory.path());
     let build =
@@ -196,8 +202,7 @@ fn cluster_without_its_last_holders_keeps_running_for_a_recovery() -> Result<()>
     get_json(&mut build("", &["cluster", "up", "--peers=2"]));
     build("", &["cluster", "down"]).assert().success();
     std::fs::remove_dir_all(directory.path().join("peer-0"))?;
-    // Without these, the other peer is no holder and no voter, whichever one stopped last.
-    for name in ["peer-1/slice.state", "peer-1/voters.state"] {
+    for name in removed_names {
         std::fs::remove_file(directory.path().join(name))?;
     }
 

@@ -98,3 +98,20 @@ fn known_issue_recovery_denies_a_record_whose_copies_are_all_offline() {
         assert_not_denied(&peers[0], &records).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "a saved write is unknown")]
+fn known_issue_reverted_author_forgets_the_status_of_a_saved_write() {
+    run_simulation(1, async |simulation| {
+        let author = add_settled_peers(&simulation, 9).await.remove(1);
+        let image = author.disk().clone_image();
+        let records = save_new_records(&simulation, &author).await;
+        author.kill();
+        author.restore_disk(image);
+        let peer = author.start().await;
+        sleep(SETTLING_DURATION).await;
+
+        let result = peer.get_write_result(records[0].id()).await;
+        assert!(!matches!(result, Ok(None)), "a saved write is unknown");
+    });
+}

@@ -262,3 +262,33 @@ fn holdover_spans_a_partition_and_its_heal_but_at_most_an_hour() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the error is")]
+fn known_issue_wrong_majority_sets_network_time_after_it_has_crashed() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 4).await;
+        for _ in 0..7 {
+            let machine = simulation.allocate_machine();
+            simulation.get_clock(machine).set_offset_us(DAY_US);
+            ring.add_peer(machine).await;
+        }
+        sleep_seconds(120).await;
+        (ring.peers[4..].iter()).for_each(|peer| peer.process.kill());
+        sleep_seconds(600).await;
+        assert_network_time(&ring.peers[0], simulation.get_true_time());
+    });
+}
+
+/// Both clocks of a paused virtual machine stop, so only its next samples show the pause.
+#[test]
+#[should_panic(expected = "the error is -")]
+fn known_issue_network_time_is_early_after_the_pause_of_a_virtual_machine() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 6).await;
+        simulation.skip_time(Duration::from_hours(24));
+        let clock = simulation.get_clock(ring.peers[0].setup.machine);
+        clock.set_offset_us(-DAY_US);
+        assert_network_time(&ring.peers[0], simulation.get_true_time());
+    });
+}

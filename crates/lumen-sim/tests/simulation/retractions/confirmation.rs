@@ -87,6 +87,22 @@ fn record_is_returned_as_unconfirmed_without_a_quorum() {
 }
 
 #[test]
+#[should_panic(expected = "a withdrawn record is returned")]
+fn known_issue_minority_returns_a_withdrawn_record() {
+    run_simulation(2, async |simulation| {
+        let peers = start_voters(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 1);
+        append_records(&peers, &records);
+        let machines = peers[..2].iter().map(SimulatedPeer::machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        peers[8].save_records(&retractions).await;
+
+        let result = peers[0].peer().find_record(records[0].id()).await;
+        assert!(result.is_err(), "a withdrawn record is returned");
+    });
+}
+
+#[test]
 fn retractions_by_other_keys_leave_a_record_confirmed() {
     run_simulation(3, async |simulation| {
         let peers = start_voters(&simulation).await;

@@ -80,3 +80,19 @@ fn recovered_minority_without_records_restores_no_retraction() {
         assert!(matches!(result, Err(RestoreError::NetworkHasRecords)));
     });
 }
+
+#[test]
+#[should_panic(expected = "another key has withdrawn the ID")]
+fn known_issue_forged_backup_withdraws_an_id_whose_record_never_arrives() {
+    run_simulation(5, async |simulation| {
+        let peers = add_voters(&simulation, 5).await;
+        let [records, _] = create_pairs(&simulation, 1);
+        let forged = encode_records(&forge_retractions(&simulation, &records));
+        let (peer, timeout) = (peers[0].peer(), Duration::from_secs(10));
+        peer.restore_retractions(forged, timeout).await.unwrap();
+
+        let result = peers[1].peer().read_record(records[0].id()).await;
+        let is_withdrawn = matches!(result, Err(ReadError::Withdrawn(_)));
+        assert!(!is_withdrawn, "another key has withdrawn the ID");
+    });
+}
