@@ -15,6 +15,9 @@
 
 **Fix.** `recoveries.state` has the latest known time, and the latest after which the peer has delivered its saves. While those differ, a peer with records in unaudited ranges reports at most `partial`.
 
+**The first version was incomplete,** as its tester, a model, showed on real processes. It took the whole slice as delivered, but a returning peer can withdraw most of it before any catch-up. And it audited only saves, not the replicas left there.
+Now only complete chunks count, and a range outside them only without replicas. `returning_peer_whose_slice_shrinks_is_complete_only_after_it_has_delivered_its_records` had 116 and 29 of 200 reads denied before.
+
 **Limits.** The file is written in the background, because a stalled disk must not block a recovery. The side of a partition that had no recovery learns the time only in catch-ups, so its authors keep the periodic audit's 6 minutes.
 An author that returns between the redelivery and the restart can finish its audit at one holder, from which gossip spreads the records (by reading).
 

@@ -200,7 +200,7 @@ async fn list_entries(repair: &Repair, job: RepairJob) -> (Vec<IndexEntry>, bool
 
 /// The replicas in `range` and, while the peer is leaving, its saves that are not handed off. The
 /// replicas include the pending writes that this peer has taken for lack of holders.
-async fn list_handoff_entries(
+pub(super) async fn list_handoff_entries(
     repair: &Repair,
     range: AddressRange,
     max_count: usize,

@@ -75,7 +75,7 @@ impl RepairDriver {
     /// Applies the slice and the epoch, and starts the due jobs. Returns when the next is due.
     fn update_jobs(&mut self, slice_range: AddressRange) -> Option<Instant> {
         let repair = &self.repair;
-        repair.finish_audit(slice_range);
+        repair.finish_audit();
         let (now, epoch) = (
             Instant::now(),
             repair.services.membership.get_neighborhood().epoch,
@@ -112,7 +112,8 @@ async fn run_job(repair: Arc<Repair>, job: RepairJob) {
         _ => Box::pin(delivery::run_delivery_job(&repair, job)).await,
     };
     if let (Some(recovery_time), false) = (missed_recovery, progress.has_failed) {
-        repair.add_audited_range(recovery_time, job.get_passed_range(progress));
+        let range = job.get_passed_range(progress);
+        progress.has_failed = !repair.try_add_audited_range(recovery_time, range).await;
     }
     // Under saturation, records are more often late than lost. Handoff frees space, so it goes on.
     progress.has_repaired &=

@@ -1,9 +1,10 @@
-//! Follows the audit of an author that has missed a recovery. It is not `complete` until that has ended.
+//! Follows the audit of a peer that has missed a recovery. It is not `complete` until that has ended.
 
 use lumen_core::AddressRange;
-use lumen_core::ranges::{RangeSet, subtract_ranges};
+use lumen_core::ranges::{RangeSet, get_incomplete_ranges, subtract_ranges};
 
 use super::Repair;
+use super::delivery::list_handoff_entries;
 
 /// The addresses whose saves were confirmed by jobs that knew of the recovery at `recovery_time`.
 #[derive(Default)]
@@ -29,7 +30,15 @@ impl Repair {
     }
 
     /// Adds the `range` of a successful job, which began when the recovery at `recovery_time` was missed.
-    pub(super) fn add_audited_range(&self, recovery_time: u64, range: AddressRange) {
+    /// Returns false instead while replicas there await their handoff, which spreads them.
+    pub(super) async fn try_add_audited_range(
+        &self,
+        recovery_time: u64,
+        range: AddressRange,
+    ) -> bool {
+        if !list_handoff_entries(self, range, 1).await.is_empty() {
+            return false;
+        }
         let progress = &mut self.state.lock().audit_progress;
         if progress.recovery_time < recovery_time {
             (progress.recovery_time, progress.audited_ranges) =
@@ -38,12 +47,17 @@ impl Repair {
         if progress.recovery_time == recovery_time {
             progress.audited_ranges.insert(range);
         }
+        true
     }
 
-    /// Ends the audit if no address outside `slice_range` is left. A catch-up spreads the records inside.
-    pub(super) fn finish_audit(&self, slice_range: AddressRange) {
-        if let Some(recovery_time) = self.find_missed_recovery()
-            && (self.list_unaudited_ranges(recovery_time, slice_range)).is_empty()
+    /// Ends the audit once every address is audited, or in a complete chunk, whose records a catch-up has spread.
+    pub(super) fn finish_audit(&self) {
+        let Some(recovery_time) = self.find_missed_recovery() else {
+            return;
+        };
+        let slice = self.slice.get_slice();
+        if get_incomplete_ranges(&slice).is_empty()
+            && (self.list_unaudited_ranges(recovery_time, slice.range())).is_empty()
         {
             self.services.voting.record_audit(recovery_time);
         }

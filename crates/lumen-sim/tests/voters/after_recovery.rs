@@ -250,3 +250,37 @@ fn peers_leave_after_a_recovery() {
         });
     }
 }
+
+#[test]
+fn returning_peer_whose_slice_shrinks_is_complete_only_after_it_has_delivered_its_records() {
+    let count_denials = |origin| {
+        run_simulation(1, async |simulation| {
+            simulation.set_replication(5);
+            let peers = simulation.add_peers(5).await;
+            sleep(SETTLING_DURATION).await;
+            let (reader, returner) = (&peers[0], &peers[4]);
+            let records = simulation.create_records(1000, 800);
+            match origin {
+                Origin::Own => add_saves(&simulation, returner, &records),
+                _ => drop(
+                    returner
+                        .peer()
+                        .store()
+                        .append_records(&records, origin)
+                        .unwrap(),
+                ),
+            }
+            peers[2..].iter().for_each(SimulatedPeer::kill);
+            sleep(SETTLING_DURATION).await;
+            reader.force_recovery().await;
+            simulation.add_peers(24).await;
+            sleep(2 * SETTLING_DURATION).await;
+
+            returner.configure(|config| config.limits.upload_bytes_per_second = Some(100_000));
+            start_until_complete(returner).await;
+            assert!(returner.peer().get_status().slice != AddressRange::FULL);
+            count_denied_records(reader, &records[..200]).await
+        })
+    };
+    assert_eq!([Origin::Own, Origin::Replica].map(count_denials), [0, 0]);
+}
