@@ -48,3 +48,4 @@ Not built: replies with only the holders of the one address. They would take 4 d
 
 `changed_slice_costs_few_datagrams_in_a_new_ring` subtracted the packets of idle periods from those of periods with a change, and required under 1.6 per view. Each change had restarted the tick, which moved periodic packets into the idle periods.
 Counted by kind, the pushes and comparisons were 1.75 to 1.87 before these changes, and 1.62 to 1.70 after them (4 seeds). The test now counts those, with a bound of 1.7.
+The first form was tried again later: it passed its own seed, and failed on 8 of 16 others.

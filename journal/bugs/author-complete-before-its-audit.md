@@ -17,6 +17,8 @@
 
 **The first version was incomplete,** as its tester, a model, showed on real processes. It took the whole slice as delivered, but a returning peer can withdraw most of it before any catch-up. And it audited only saves, not the replicas left there.
 Now only complete chunks count, and a range outside them only without replicas. `returning_peer_whose_slice_shrinks_is_complete_only_after_it_has_delivered_its_records` had 116 and 29 of 200 reads denied before.
+That tester also showed that a recovery of 0.3.0 had no time. A ledger with a recovery now counts as time 1, which covers the authors whose voters know one; only its script checked that.
+By its reading, a second recovery could hide the first from an author that had just returned, so the request also names the previous one. That has no test.
 
 **Limits.** The file is written in the background, because a stalled disk must not block a recovery. The side of a partition that had no recovery learns the time only in catch-ups, so its authors keep the periodic audit's 6 minutes.
 An author that returns between the redelivery and the restart can finish its audit at one holder, from which gossip spreads the records (by reading).

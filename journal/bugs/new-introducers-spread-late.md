@@ -10,6 +10,6 @@
 
 **Open.** In 3 of those 60, one view still lacked one record for 11 to 13 s. No promise depends on that, and acknowledging pushes would double their datagrams.
 
-**Test.** `new_introducers_are_announced_although_every_link_has_lost_its_own`, on a seed that failed. Two directed set-ups did not reach that state. Two weakened tests are restored too: `changed_slice_costs_few_datagrams_in_a_new_ring` is the original test with its limit of 1.6, and the long partition is observed for 30 minutes again.
+**Test.** `new_introducers_are_announced_although_every_link_has_lost_its_own`, on a seed that failed. Two directed set-ups did not reach that state. Two weakened tests are restored too: `changed_slice_costs_few_datagrams_in_a_new_ring` is back, and has since been [replaced](../cost-of-membership.md#a-test-that-measured-something-else), and the long partition is observed for 30 minutes again.
 
 **Cost.** Up to 4 heartbeats and comparisons per lost introducer.

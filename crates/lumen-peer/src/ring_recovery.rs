@@ -329,6 +329,7 @@ impl RingRecovery {
         let redelivery = &Redelivery {
             ranges: ranges.to_vec(),
             recovery_time: self.services.voting.create_recovery_time(),
+            previous_recovery_time: self.services.voting.get_recovery_times().latest,
         };
         let request_group = |group: Vec<Arc<PeerRecord>>| async move {
             let request = (self.reconfiguration).request_group_redelivery(&group, redelivery);

@@ -302,6 +302,7 @@ impl Reconfiguration {
             RecoveryStep::Hold(range) => Box::pin(self.hold_range(*range)).await,
             RecoveryStep::Redeliver(redelivery) => {
                 let (voting, time) = (&self.services.voting, redelivery.recovery_time);
+                voting.record_recovery(redelivery.previous_recovery_time);
                 (Box::pin(self.redeliver_records(&redelivery.ranges)).await)
                     .inspect(|()| voting.record_redelivery(time))
                     .inspect_err(|_| voting.record_recovery(time))

@@ -56,7 +56,7 @@ impl Voting {
         membership: Arc<Membership>,
         store: Arc<Store>,
         stored_ledger: Option<Ledger>,
-        recovery_times: RecoveryTimes,
+        mut recovery_times: RecoveryTimes,
     ) -> Arc<Self> {
         let own_record = membership.get_own_record();
         let own_id = own_record.peer_id();
@@ -70,6 +70,13 @@ impl Voting {
         };
         let ledger = (stored_ledger.filter(|ledger| ledger.peer_id() == own_id))
             .unwrap_or_else(create_ledger);
+        // A recovery of 0.3.0 has no time, so it gets the earliest.
+        let has_recovery = (ledger.histories().iter()).any(|it| {
+            it.1.branches()
+                .values()
+                .any(|it| !it.replaced_ids.is_empty())
+        });
+        recovery_times.latest = recovery_times.latest.max(has_recovery.into());
         let state = VotingState {
             voter: VoterState::new(ledger, own_record.incarnation),
             damaged_ranges: Default::default(),

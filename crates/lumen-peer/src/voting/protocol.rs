@@ -77,6 +77,8 @@ pub struct Redelivery {
     pub ranges: Vec<AddressRange>,
     /// The time of the recovery, in seconds.
     pub recovery_time: u64,
+    /// That of the recovery before it, which a receiver that has just returned may not know yet.
+    pub previous_recovery_time: u64,
 }
 
 impl Voting {

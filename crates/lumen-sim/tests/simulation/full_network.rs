@@ -257,24 +257,32 @@ fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone
             let problems = peer.peer().get_status().problems;
             assert!(problems.iter().any(|it| it.code == "possible_loss"));
         }
-        check_return_of_replicas(&replicas[1..], &newcomers, &records[0]).await;
+        assert!(return_replicas(&replicas[1..], &newcomers, &records[0]).await);
     });
 }
 
+/// Two of the 4 replicas are a quorum only where a full peer has become a voter, which depends on the
+/// record's address. Three are one everywhere.
 #[test]
 fn holders_that_withdrew_for_lack_of_room_confirm_no_absence_after_the_replicas_have_gone() {
-    run_simulation(1, async |simulation| {
-        let full_peers = simulation
-            .add_configured_peers(3, |config| config.store.quota_bytes = 60_000)
-            .await;
-        let replicas = simulation.add_peers(4).await;
-        sleep(Duration::from_mins(2)).await;
-        let records = simulation.create_records(1, 60_000);
-        replicas[0].save_records(&records).await;
-        let newcomers = replace_replicas(&simulation, &full_peers, &replicas, &records[0]).await;
-        // `replicas[3]` was the last complete holder.
-        check_return_of_replicas(&replicas[2..], &newcomers, &records[0]).await;
-    });
+    let is_quorum_of_two = |seed| {
+        run_simulation(seed, async |simulation| {
+            let full_peers = simulation
+                .add_configured_peers(3, |config| config.store.quota_bytes = 60_000)
+                .await;
+            let replicas = simulation.add_peers(4).await;
+            sleep(Duration::from_mins(2)).await;
+            let records = simulation.create_records(1, 60_000);
+            let record = &records[0];
+            replicas[0].save_records(&records).await;
+            let newcomers = replace_replicas(&simulation, &full_peers, &replicas, record).await;
+            // `replicas[3]` was the last complete holder.
+            let is_quorum = return_replicas(&replicas[2..], &newcomers, record).await;
+            assert!(is_quorum || return_replicas(&replicas[1..2], &newcomers, record).await);
+            is_quorum
+        })
+    };
+    assert!(Vec::from_iter((1..=12).map(is_quorum_of_two)).contains(&true));
 }
 
 /// Kills the `replicas` of `record` and returns 3 new peers. Asserts that the record is unavailable.
@@ -300,21 +308,22 @@ async fn replace_replicas(
     newcomers
 }
 
-/// Starts the `replicas` of `record`. Asserts that the `newcomers` get it, and confirm an absence.
-async fn check_return_of_replicas(
+/// Starts the `replicas` of `record`. Asserts that the `newcomers` get it, and returns whether all confirm an absence.
+async fn return_replicas(
     replicas: &[SimulatedPeer],
     newcomers: &[SimulatedPeer],
     record: &VerifiedRecord,
-) {
+) -> bool {
     for peer in replicas {
         peer.start().await;
     }
     sleep(Duration::from_mins(3)).await;
     let mut absent_id = record.id();
     absent_id.0[31] ^= 1;
+    let mut is_confirmed = true;
     for peer in newcomers {
-        assert!(peer.has_record(record.id()));
-        let result = peer.peer().read_record(absent_id).await;
-        assert_eq!(result, Err(ReadError::NotFound), "peer-{}", peer.index());
+        assert!(peer.has_record(record.id()), "peer-{}", peer.index());
+        is_confirmed &= peer.peer().read_record(absent_id).await == Err(ReadError::NotFound);
     }
+    is_confirmed
 }

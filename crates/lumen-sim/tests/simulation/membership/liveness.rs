@@ -164,21 +164,20 @@ fn short_outage_of_the_own_link_causes_no_suspicion() {
 fn changed_slice_costs_few_datagrams_in_a_new_ring() {
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 100).await;
-        let count_datagrams = || simulation.network().get_message_counts()[0].datagram_count;
-        let (mut change_count, mut idle_count, mut view_count) = (0, 0, 0);
+        simulation.network().take_packet_kinds();
+        let mut view_count = 0;
         for peer in &ring.peers[..20] {
-            let initial_count = count_datagrams();
             sleep_seconds(2).await;
-            let middle_count = count_datagrams();
             let slice = peer.membership.get_own_record().slice.clone();
             peer.membership.advertise_slice(slice, 1);
             sleep_seconds(2).await;
             ring.wait_until_exact(Duration::ZERO).await;
-            idle_count += middle_count - initial_count;
-            change_count += count_datagrams() - middle_count;
             view_count += peer.membership.get_neighborhood().neighbors.len() as u64;
         }
-        let copy_count = (change_count - idle_count) as f64 / view_count as f64;
-        assert!(copy_count < 1.6, "{copy_count} datagrams per view");
+        let kinds = simulation.network().take_packet_kinds();
+        let [comparison_count, push_count] = ["membership#2", "membership#3"]
+            .map(|kind| kinds.get(kind).into_iter().flatten().sum::<u64>());
+        let copy_count = (comparison_count + push_count) as f64 / view_count as f64;
+        assert!(copy_count < 1.7, "{copy_count} datagrams per view");
     });
 }
