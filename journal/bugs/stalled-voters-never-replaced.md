@@ -16,6 +16,9 @@
 | Set the peer's own `max_slice_length` to 0 | That also stops its sizing. Only the advertised value has to change. |
 | Probe an idle disk every few seconds | It costs each idle peer fsyncs. `slice.state` is stored every 5 minutes anyway. |
 
+**A regression,** found by the recovery tester, a model. With a `max_slice_length` of 0, a stalled holder looked like one with a failed disk, so `lumen recover` went on without it and exited with 0. Its stamps kept requiring the abandoned lineage, and misses stayed `unavailable`.
+A recovery now passes over such a holder only if its ballot is empty, and otherwise fails as before.
+
 **Cost.** No I/O, and no further wake-up: the check shares the maintenance tick. A disk that takes over 10 s for one write causes a change of voters. In an idle ring, stalls within 5 minutes count as simultaneous.
 
 **Tests.** The simulations in `unwritable_voters.rs`, and `test_voters_with_stalled_disks_are_replaced` with real processes.

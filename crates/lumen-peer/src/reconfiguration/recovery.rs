@@ -134,10 +134,13 @@ impl Reconfiguration {
         let (voting, ranges) = (&self.services.voting, proposals.list_ranges());
         let mut attempt = voting.read_state(|it| Attempt::from_histories(it, proposals.clone()));
         let mut withheld = Vec::new();
+        let participant_ids = (self.unfinished_recoveries.lock().get(&range))
+            .map(|plan| plan.participant_ids.clone())
+            .unwrap_or_default();
         for range in &ranges {
-            let collects = holders
-                .iter()
-                .map(|it| self.collect_from_holder(it, *range));
+            let collects = holders.iter().map(|it| {
+                self.collect_from_holder(it, *range, participant_ids.contains(&it.peer_id()))
+            });
             let results = holders.iter().zip(try_join_all(collects).await?);
             withheld.extend(
                 results.flat_map(|(holder, gaps)| gaps.into_iter().map(move |gap| (holder, gap))),
@@ -321,6 +324,7 @@ impl Reconfiguration {
         &self,
         holder: &PeerRecord,
         range: AddressRange,
+        is_participant: bool,
     ) -> Result<Vec<AddressRange>, RecoveryError> {
         let shared_ranges = Vec::from_iter(range.intersect(holder.slice.range()));
         if shared_ranges.is_empty() {
@@ -333,10 +337,14 @@ impl Reconfiguration {
             ProposalPhase::Collect,
         );
         // A holder whose disk has failed sends its records, but an empty ballot.
-        let gaps = round.await.map(|ballot| match ballot == Ballot::default() {
-            true if is_leaving(holder) => Vec::new(),
-            _ => subtract_ranges(shared_ranges, ballot.list_voted_ranges()),
-        });
+        let gaps = round
+            .await
+            .and_then(|ballot| match ballot == Ballot::default() {
+                true if is_leaving(holder) => Some(Vec::new()),
+                // A stalled disk cannot store the recovery, and its stamps would keep requiring the former lineage.
+                false if is_leaving(holder) && !is_participant => None,
+                _ => Some(subtract_ranges(shared_ranges, ballot.list_voted_ranges())),
+            });
         if self.slice.has_room_shortage(REQUEST_TIMEOUT) {
             return Err(RecoveryError::SpreadFailed);
         }

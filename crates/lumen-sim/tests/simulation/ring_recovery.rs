@@ -21,7 +21,7 @@ const DRY_RUN: RecoveryOptions = RecoveryOptions {
     is_dry_run: true,
     is_forced: false,
 };
-const FORCED: RecoveryOptions = RecoveryOptions {
+pub const FORCED: RecoveryOptions = RecoveryOptions {
     is_dry_run: false,
     is_forced: true,
 };

@@ -105,3 +105,26 @@ fn all_voters_return_after_most_disks_have_stalled_at_once() {
         }
     });
 }
+
+#[test]
+fn recovery_fails_beside_a_holder_that_cannot_store_it_and_still_votes() {
+    run_simulation(5, async |simulation| {
+        let peers = start_ring(&simulation, 9).await;
+        (peers[0].save_records(&simulation.create_records(20, 100))).await;
+        peers[3].disk().set_inodes_exhausted(true);
+        // The periodic write of `slice.state` fails within this time.
+        sleep(6 * MINUTE).await;
+        peers[4..].iter().for_each(SimulatedPeer::kill);
+        sleep(2 * MINUTE).await;
+        let options = crate::ring_recovery::FORCED;
+        let recovery = peers[0].call_peer(async move |peer| peer.recover_ring(options).await);
+        let report = recovery.await.unwrap().unwrap();
+        assert!(report.completed_ranges.is_empty(), "{report:?}");
+        assert!(!report.failures.is_empty());
+
+        peers[3].disk().set_inodes_exhausted(false);
+        sleep(MINUTE).await;
+        peers[0].force_recovery().await;
+        (peers[0].save_records(&simulation.create_records(20, 100))).await;
+    });
+}
