@@ -68,7 +68,7 @@ impl Voting {
             }
             ledger
         };
-        let ledger = (stored_ledger.filter(|ledger| ledger.peer_id() == own_id))
+        let mut ledger = (stored_ledger.filter(|ledger| ledger.peer_id() == own_id))
             .unwrap_or_else(create_ledger);
         // A recovery of 0.3.0 has no time, so it gets the earliest.
         let has_recovery = (ledger.histories().iter()).any(|it| {
@@ -77,6 +77,16 @@ impl Voting {
                 .any(|it| !it.replaced_ids.is_empty())
         });
         recovery_times.latest = recovery_times.latest.max(has_recovery.into());
+        // A log file that was absent during a recovery may have returned, with records that it abandoned.
+        for (range, history) in ledger.histories().clone().iter() {
+            if history
+                .branches()
+                .keys()
+                .any(|lineage| lineage.is_recovery())
+            {
+                ledger.require_spread(range);
+            }
+        }
         let state = VotingState {
             voter: VoterState::new(ledger, own_record.incarnation),
             damaged_ranges: Default::default(),

@@ -83,3 +83,30 @@ fn one_intact_copy_at_any_online_peer_restores_the_votes_of_all_voters() {
         });
     }
 }
+
+#[test]
+fn log_file_that_returns_after_a_recovery_is_spread_before_its_peer_is_complete() {
+    run_simulation(31, async |simulation| {
+        start_ring(&simulation, 7).await;
+        let peers = simulation.get_peers();
+        let (survivors, lost) = peers.split_at(2);
+        survivors.iter().for_each(SimulatedPeer::kill);
+        let hidden_records = simulation.create_records(30, 100);
+        lost[0].save_records(&hidden_records).await;
+        sleep(SETTLING_DURATION).await;
+        lost.iter().for_each(SimulatedPeer::kill);
+        let holder = &lost[1];
+        (holder.disk().mount().rename_file(LOG_NAME, "moved")).unwrap();
+        for peer in survivors.iter().chain([holder]) {
+            peer.start().await;
+        }
+        sleep(SETTLING_DURATION).await;
+        survivors[0].force_recovery().await;
+        let new_peers = simulation.add_peers(8).await;
+        sleep(SETTLING_DURATION).await;
+        holder.kill();
+        (holder.disk().mount().rename_file("moved", LOG_NAME)).unwrap();
+        start_until_complete(holder).await;
+        assert_majorities_have(&simulation, &new_peers, &hidden_records);
+    });
+}
