@@ -6,8 +6,4 @@
 
 **Cause.** A ledger marks a range for a spread when it first learns of a recovery. The migrated ledger knew that one already, and had no mark.
 
-**Fix.** The migration marks every range that has an operator's recovery.
-
-**Cost.** One more round per voter in the first catch-up of such a range.
-
-**Test.** `records_await_a_spread_only_where_an_operator_has_recovered`.
+**Fix.** [Every start spreads in recovered ranges](returned-log-file-not-spread.md), which has the cost and the test. A first fix in the migration was deleted for that.

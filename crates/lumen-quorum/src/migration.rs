@@ -90,11 +90,6 @@ impl From<LedgerV1> for Ledger {
             is_operator_recovery(lineage) && branch.installed.is_some()
         };
         for (range, active, dormant) in ledger.list_parts(AddressRange::FULL) {
-            // The earlier release left it to gossip to spread the records of a returned holder.
-            if (active.branches().keys().chain(dormant.branches().keys())).any(is_operator_recovery)
-            {
-                ledger.require_spread(range);
-            }
             let name_dormant_lineages = |(lineage, mut branch): (Lineage, Branch)| {
                 (branch.replaced_ids).extend(dormant.branches().keys().map(|it| it.id));
                 (lineage, branch)

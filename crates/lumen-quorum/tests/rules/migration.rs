@@ -140,11 +140,3 @@ fn only_a_founder_stays_a_sole_voter() {
         assert_eq!(has_read_quorum(&mut [state]), has_quorum, "{lineage:?}");
     }
 }
-
-#[test]
-fn records_await_a_spread_only_where_an_operator_has_recovered() {
-    for (lineage, expected) in [(LINEAGE, &[][..]), (UPGRADE, &[]), (RECOVERY, &[RANGE])] {
-        let state = migrate_state(1, &[create_branch(lineage, 5, &[0, 1, 2])], &[]);
-        assert_eq!(state.ledger().unspread_ranges(), expected);
-    }
-}
