@@ -1,12 +1,14 @@
 //! The one path by which records enter the store: decode, verify, accept, append, index.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{MAX_RECORD_BYTES, RecordError, VerifiedRecord, verify_batch};
+use lumen_core::{IdPrefix, MAX_RECORD_BYTES, RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, Store, StoreError};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::arrivals::Arrivals;
@@ -122,6 +124,36 @@ pub(crate) async fn verify_records(
     join_all(jobs).await.into_iter().flatten().collect()
 }
 
+/// The retractions from other peers that the store has added to the outbox, because their targets were own
+/// records. No client request queues them.
+#[derive(Default)]
+pub(crate) struct AdoptedRetractions {
+    ids: Mutex<BTreeSet<IdPrefix>>,
+    id_added: Notify,
+}
+
+impl AdoptedRetractions {
+    /// Adds the matched forms of the retractions among `records` that are pending in `store`.
+    fn add_records(&self, store: &Store, records: &[VerifiedRecord]) {
+        for record in records.iter().filter(|it| it.retraction().is_some()) {
+            let id = match record.is_unmatched_retraction() {
+                true => record.id().prefix().to_other_form(),
+                false => record.id().prefix(),
+            };
+            if store.is_write_pending(&id) {
+                self.ids.lock().insert(id);
+                self.id_added.notify_one();
+            }
+        }
+    }
+
+    /// Waits for an ID, and returns all that were added since the previous call.
+    pub async fn take_ids(&self) -> BTreeSet<IdPrefix> {
+        self.id_added.notified().await;
+        std::mem::take(&mut self.ids.lock())
+    }
+}
+
 /// The state of the ingest path.
 pub(crate) struct Ingest {
     pub services: Arc<Services>,
@@ -129,6 +161,7 @@ pub(crate) struct Ingest {
     pub arrivals: Arrivals,
     /// Signals a new replica that was signed with this peer's author key.
     pub author_replica_signal: Notify,
+    pub adopted_retractions: Arc<AdoptedRetractions>,
     pub disk: Arc<DiskMonitor>,
     received_record_count: Arc<AtomicU64>,
 }
@@ -141,6 +174,7 @@ impl Ingest {
             slice,
             arrivals: Arrivals::default(),
             author_replica_signal: Notify::new(),
+            adopted_retractions: Arc::default(),
             received_record_count: Arc::default(),
         }
     }
@@ -236,6 +270,7 @@ impl Ingest {
         }
         let mut addresses = Vec::from_iter(records.iter().map(|record| record.address()));
         let received_count = self.received_record_count.clone();
+        let adopted_retractions = self.adopted_retractions.clone();
         let result = self
             .disk
             .run_write(&self.services, move |store| {
@@ -244,6 +279,7 @@ impl Ingest {
                 if source != IngestSource::Client {
                     let new_count = outcomes.iter().filter(|it| **it == Ok(true)).count();
                     received_count.fetch_add(new_count as u64, Ordering::Relaxed);
+                    adopted_retractions.add_records(store, &records);
                 }
                 Ok(outcomes)
             })

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::AddressRange;
+use lumen_store::AddressLog;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLockReadGuard;
@@ -35,8 +36,16 @@ impl Repair {
     pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
         let started_at = Instant::now();
         let departure = self.start_departure();
+        let mut log_positions = self.get_log_positions();
         loop {
             self.slice.set_leaving(true);
+            // The handoff of a range without records backs off, and would find a new one late.
+            let previous_positions =
+                std::mem::replace(&mut log_positions, self.get_log_positions());
+            if log_positions != previous_positions {
+                (self.state.lock().queue).handle_new_records(Instant::now(), RepairTask::Handoff);
+                self.state_changed.notify_one();
+            }
             let is_finished = self.measure_progress(&departure).await == LeaveProgress::default();
             let has_timed_out = started_at.elapsed() >= timeout;
             if is_finished || has_timed_out {
@@ -67,6 +76,15 @@ impl Repair {
 
     pub(super) fn get_departure(&self) -> Option<Arc<Departure>> {
         self.state.lock().departure.upgrade()
+    }
+
+    /// Changes when the store saves an own record or gains a retraction.
+    fn get_log_positions(&self) -> [u64; 2] {
+        let store = &self.services.store;
+        [
+            store.read_write_log(AddressLog::end_position),
+            store.read_retraction_log(AddressLog::end_position),
+        ]
     }
 
     fn start_departure(&self) -> Arc<Departure> {

@@ -282,6 +282,33 @@ pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
     }
 }
 
+/// Queues each adopted retraction at once. The backoff of [`run_retry_loop`] is for records that have failed.
+pub(super) async fn run_adoption_loop(writes: Arc<Writes>) {
+    let store = &writes.services.store;
+    loop {
+        let ids = writes.ingest.adopted_retractions.take_ids().await;
+        let timestamp_limit = writes.services.membership.get_timestamp_limit();
+        let entries = {
+            let index = store.get_index();
+            Vec::from_iter(ids.iter().filter_map(|id| index.get(id)))
+        };
+        for entry in (entries.iter()).filter(|entry| timestamp_limit >= { entry.timestamp }) {
+            let enqueuing = writes.wait_for_queue(|queue| {
+                queue.has_capacity_for_retries().then(|| {
+                    if store.is_write_pending(&entry.id) {
+                        queue.enqueue_retry(OutgoingRecord {
+                            id: entry.id,
+                            byte_count: Store::get_size_bound(entry),
+                        });
+                    }
+                })
+            });
+            enqueuing.await;
+            writes.queue_changed.notify_waiters();
+        }
+    }
+}
+
 async fn enqueue_outbox(writes: &Writes) {
     let mut cursor = None;
     loop {

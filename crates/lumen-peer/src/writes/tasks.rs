@@ -8,6 +8,7 @@ pub(crate) fn start_tasks(writes: &Arc<Writes>) {
     let executor = writes.services.executor();
     executor.spawn_detached(dispatch::run_dispatch_loop(writes.clone()));
     executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
+    executor.spawn_detached(dispatch::run_adoption_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_full_polling_loop(writes.clone()));
     executor.spawn_detached(stalled_records::run_deadline_loop(writes.clone()));

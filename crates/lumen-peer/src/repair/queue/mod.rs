@@ -191,6 +191,17 @@ impl RepairQueue {
         self.request_range(now, task, AddressRange::FULL);
     }
 
+    /// Like [`Self::handle_request`], but a range that has failed keeps its retry and its backoff.
+    pub fn handle_new_records(&mut self, now: Instant, task: RepairTask) {
+        let waiting = self.waiting_ranges[task as usize].iter_range(AddressRange::FULL);
+        let failed_ranges = waiting
+            .filter(|(_, entry)| entry.has_failed)
+            .map(|(range, _)| range);
+        for range in subtract_ranges(vec![AddressRange::FULL], failed_ranges) {
+            self.request_range(now, task, range);
+        }
+    }
+
     /// Requests every task, because other holders may have become reachable.
     pub fn handle_reconnection(&mut self, now: Instant) {
         (RepairTask::ALL.into_iter()).for_each(|task| self.handle_request(now, task));
