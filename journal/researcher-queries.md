@@ -112,7 +112,7 @@ Every query asks the holders of about 80,000 ranges, up to 512 at once. [The jou
 These costs of `--cursor` follow the archive, not the new records:
 
 - The file has 16 B per exported record, 32 GB for everything, and each run reads and rewrites it.
-- Each run receives the retractions of records that are not in the cursor again.
+- Each run received the retractions of records that are not in the cursor again. With a filter, [that has ended](bugs/filter-downloads-all-retractions.md).
 - Holders cache in memory which records did not match a filter. A range is read again after its holder has restarted, or its slice has moved.
 
 ### Measurement

@@ -68,7 +68,7 @@ The bound of 4 times the neighbors' median could not do this: it ends with the f
 | An area, 1% | 10 s | 6.0 s | 109% |
 
 The slices had about 1% of their full size, so these are the times of look-ups and votes, not of scans. The second export of the species had 5,139 records where the archive has 5,138, and the others were exact.
-The extra one is probably from the concurrent writes, which the comparison does not know; its ID was not checked. The network stopped before the other repeats.
+The comparison does not know the concurrent writes. They come from the same generator, so one of them has that species every 100 s, and a right export must list it. Its ID was not checked. The network stopped before the other repeats.
 
 For 40,000 peers there is only [arithmetic](concurrent-listings.md#40000-peers): 1.5 minutes for an author and 3 for a filter with few matches, against a target of 5. A filter takes **15** with slow disks, because one holder scans each part,
 and **over 11** if it matches 1%. A repeated export with a cursor and a filter was not measured again.

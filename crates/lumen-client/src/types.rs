@@ -237,6 +237,9 @@ pub struct ListParameters {
     /// Also list retractions, whatever the filters: as entries of a record stream, as `retractions` in
     /// JSON, or in the metadata `lumen.retractions` of Parquet. Each is by its target's author.
     pub retractions: Option<bool>,
+    /// With `retractions` and a filter on the payload, the page may omit the retractions whose targets are
+    /// not among the IDs in the request body. The holders then do not send them.
+    pub known_targets_only: Option<bool>,
     /// In a record stream, also list the retractions that no peer has matched, which a backup needs.
     /// They have the version 0x82, may be by any key, and report no withdrawal.
     pub unmatched_retractions: Option<bool>,

@@ -366,7 +366,9 @@ pub(super) fn lock_imports(directory: &Path, dry_run: bool) -> anyhow::Result<Op
     let file = retry_with_directory_reserve(directory, || File::create(directory.join(LOCK_FILE)))?;
     match file.try_lock() {
         Err(TryLockError::Error(error)) => bail!(add_path_to_error(error, "lock", file.path())),
-        Err(_) => bail!("another import is running on this peer: wait until it ends"),
+        Err(_) => bail!(
+            "another import is running on this peer, or a withdrawal: wait until it ends, or answer its prompt"
+        ),
         Ok(()) => Ok(Some(ImportLock(file))),
     }
 }

@@ -44,6 +44,7 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
         candidates: None,
         absent_ids: Vec::new(),
         missing_values: Default::default(),
+        has_omitted_retractions: false,
         ballot: Default::default(),
     };
     ScanOutcome::Page(page, batch)

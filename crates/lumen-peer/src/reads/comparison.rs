@@ -38,6 +38,8 @@ pub(super) struct Scan {
     pub missing_values: MissingValues,
     /// The end of that store's page. `None` once another store may have listed or withdrawn one of them.
     counted_last_id: Option<IdPrefix>,
+    /// Whether the first store has omitted retractions, and another has added or listed a possible target.
+    pub may_lack_retractions: bool,
 }
 
 impl Scan {
@@ -81,6 +83,8 @@ pub(super) struct StepComparison<'a> {
     query: StepQuery<'a>,
     scan: Mutex<Scan>,
     has_first_page: bool,
+    /// Whether the first page omits retractions. They are among `candidates`, so no other store sends them.
+    has_omitted_retractions: bool,
     /// With a filter, the records that the first holder has evaluated.
     candidates: Option<IdSummary>,
     /// The digest of `candidates`, or else of the client's IDs and those of the first page.
@@ -110,7 +114,10 @@ impl<'a> StepComparison<'a> {
             records: Vec::new(),
             missing_values: MissingValues::default(),
             counted_last_id: None,
+            may_lack_retractions: false,
         };
+        let has_omitted_retractions =
+            (first_page.as_ref()).is_some_and(|(_, page)| page.has_omitted_retractions);
         let (mut merged_ids, mut candidates, mut absent_ids) = (BTreeSet::new(), None, Vec::new());
         if let Some((peer_id, page)) = first_page {
             merged_ids.insert(peer_id);
@@ -137,6 +144,7 @@ impl<'a> StepComparison<'a> {
             group,
             query,
             has_first_page: !merged_ids.is_empty(),
+            has_omitted_retractions,
             candidates,
             digest,
             first_record_count: scan.records.len(),
@@ -195,6 +203,7 @@ impl<'a> StepComparison<'a> {
             known_histories: known,
             lists_incomplete_records: true,
             lists_absent_ids: false,
+            omits_unrelated_retractions: false,
             ..self.query
         };
         self.asked_ids.lock().insert(peer.peer_id());
@@ -218,6 +227,9 @@ impl<'a> StepComparison<'a> {
         if page.records.iter().any(|it| it.retraction().is_some()) {
             scan.counted_last_id = None;
         }
+        scan.may_lack_retractions |= self.has_omitted_retractions
+            && (page.missing_values.has_listed_records()
+                || page.records.iter().any(|it| it.retraction().is_none()));
         scan.add_records(page.last_id, page.records);
         scan.missing_values.add_listed_records(page.missing_values);
         self.merged_ids.lock().insert(peer.peer_id());

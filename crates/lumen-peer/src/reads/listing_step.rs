@@ -30,6 +30,7 @@ use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use super::scan::{get_first_id, get_last_id, plan_local_scan};
 use super::scan_source::{ScanSource, SourcePage, StepQuery};
+use super::unsaved_targets::add_unsaved_targets;
 use super::{ListQuery, Reads};
 use crate::holder_selection::{get_hedge_delay, rank_holders};
 use crate::membership::{Holders, PeerRecord};
@@ -74,12 +75,17 @@ pub(super) async fn list_step_records(
         target_bytes: MAX_BATCH_BYTES,
         known_ids: &query.known_ids,
         lists_absent_ids: query.filter.is_none(),
+        omits_unrelated_retractions: query.omits_unrelated_retractions,
         ballot_range: AddressRange::FULL,
         known_histories: &KnownHistories::default(),
     };
     loop {
         let (mut scan, mut undecided_ranges) =
             run_step(reads, range.holders(), step_query, step_count).await;
+        if scan.may_lack_retractions && step_query.omits_unrelated_retractions {
+            step_query.omits_unrelated_retractions = false;
+            continue;
+        }
         let rescan =
             |address| Box::pin(scan_address(reads, range, step_query, address, step_count));
         if scan.last_id < get_last_id(first_address) {
@@ -95,6 +101,7 @@ pub(super) async fn list_step_records(
         }
         let adding = add_known_targets(reads, range, step_query, &mut scan, step_count);
         undecided_ranges.extend(Box::pin(adding).await);
+        Box::pin(add_unsaved_targets(reads, step_query, &mut scan)).await;
         unmatch_refuted_retractions(&mut scan.records);
         replace_withdrawn_records(&mut scan.records);
         scan.records.retain(|record| {
@@ -196,7 +203,10 @@ async fn scan_address(
     let (first_id, last_id) = (get_first_id(address), get_last_id(address));
     (query.scope.first_id, query.scope.last_id) = (first_id, last_id);
     (query.known_ids, query.max_record_count) = (&[], usize::MAX);
-    query.lists_incomplete_records = true;
+    (
+        query.lists_incomplete_records,
+        query.omits_unrelated_retractions,
+    ) = (true, false);
     let (mut scan, mut undecided) = run_step(reads, range.holders(), query, step_count).await;
     let mut scanned_ids = first_id..=std::mem::replace(&mut scan.last_id, last_id);
     for _ in 1..MAX_ADDRESS_SCAN_COUNT {
@@ -336,6 +346,7 @@ async fn scan_own_store(
         candidates: None,
         absent_ids: Vec::new(),
         missing_values: Default::default(),
+        has_omitted_retractions: false,
     };
     let first_page = Some((reads.services.identity.peer_key.peer_id(), planned_page));
     let planned_query = StepQuery {

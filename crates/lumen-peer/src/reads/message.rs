@@ -143,6 +143,8 @@ pub struct ScanRequest {
     pub known_ids: IdSummary,
     /// Whether the page has `absent_ids`.
     pub lists_absent_ids: bool,
+    /// With a filter: whether the page omits each retraction whose target is neither known nor in the store.
+    pub omits_unrelated_retractions: bool,
     /// The size of the records at which the page ends, if below 1 MiB. The last one may exceed it.
     pub target_bytes: Option<usize>,
     /// The range of the page's ballot. The reader uses it only up to the page's `last_id`.
@@ -163,6 +165,7 @@ pub type ScanResponse = ScanOutcome<Option<Bytes>>;
 /// The result of a scan, with its records in any representation.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
+#[allow(clippy::large_enum_variant, reason = "`Page` is the usual variant")]
 pub enum ScanOutcome<Records> {
     Page(ScanPage, Records),
     Mismatch(SketchMismatch),
@@ -183,6 +186,8 @@ pub struct ScanPage {
     pub absent_ids: Vec<IdPrefix>,
     /// With a filter: which of the records that the scan read lack one of its fields.
     pub missing_values: MissingValues,
+    /// Whether [`ScanRequest::omits_unrelated_retractions`] has applied to a retraction.
+    pub has_omitted_retractions: bool,
 }
 
 /// The holder could not decode the sketch of the known IDs, and has read nothing.

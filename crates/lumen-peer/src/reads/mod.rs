@@ -23,6 +23,7 @@ mod scan;
 mod scan_source;
 mod server;
 mod trial_limiter;
+mod unsaved_targets;
 
 use std::sync::{Arc, OnceLock};
 
@@ -105,6 +106,8 @@ pub struct ListQuery {
     /// The records that the client already has, from `cursor` to `last_address`. The page omits them,
     /// and its network cost follows the number of the others.
     pub known_ids: Vec<IdPrefix>,
+    /// With a filter: whether the page may omit the retractions whose targets are not among `known_ids`.
+    pub omits_unrelated_retractions: bool,
     /// The lowest ID of the page: all zeros, or the previous page's `next_cursor`.
     pub cursor: IdPrefix,
     /// The highest address to list, so that a client can walk parts of the ring in parallel.
@@ -123,6 +126,7 @@ impl ListQuery {
             author: None,
             filter: None,
             known_ids: Vec::new(),
+            omits_unrelated_retractions: false,
             cursor: IdPrefix([0; 16]),
             last_address: Address::MAX,
             max_record_count,

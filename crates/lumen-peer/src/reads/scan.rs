@@ -76,6 +76,7 @@ pub(super) async fn scan_local_records(
                 candidates,
                 absent_ids: scan.absent_ids.unwrap_or_default(),
                 missing_values: scan.missing_values,
+                has_omitted_retractions: scan.has_omitted_retractions,
             };
             Some(ScanOutcome::Page(page, scan.records))
         }
@@ -100,6 +101,7 @@ pub(super) async fn plan_local_scan(
         max_record_count,
         known_ids: IdSummary::List(Vec::new()),
         lists_absent_ids: false,
+        omits_unrelated_retractions: false,
         target_bytes: None,
         ballot_range: AddressRange::EMPTY,
         known_histories: Default::default(),
@@ -227,6 +229,9 @@ struct StoreScan {
     filter: Option<Filter>,
     missing_values: MissingValues,
     known_ids: Vec<IdPrefix>,
+    /// See [`ScanRequest::omits_unrelated_retractions`].
+    omits_unrelated_retractions: bool,
+    has_omitted_retractions: bool,
     /// See [`ScanPage::absent_ids`]. `None` unless the request asks for them.
     absent_ids: Option<Vec<IdPrefix>>,
     /// The candidates that were damaged or deleted when they were read, in ID order.
@@ -278,6 +283,8 @@ impl StoreScan {
             filter: request.filter,
             missing_values: MissingValues::new(request.lists_incomplete_records),
             known_ids: known_ids.unwrap_or_default(),
+            omits_unrelated_retractions: request.omits_unrelated_retractions,
+            has_omitted_retractions: false,
             missing_ids: Vec::new(),
             records: Vec::new(),
             remaining_count: request.max_record_count.max(1),
@@ -362,10 +369,19 @@ impl StoreScan {
         if let Some(filter) = &self.filter {
             let mut rejected = Vec::new();
             records.retain(|record| {
-                let mut counts = MissingCounts::default();
                 // A retraction matches every filter, because its target may have.
-                let is_match = record.retraction().is_some()
-                    || filter.match_and_count(record.payload(), record.timestamp().0, &mut counts);
+                if let Some(retraction) = record.retraction() {
+                    let target_id = retraction.target.prefix();
+                    let is_omitted = self.omits_unrelated_retractions
+                        && self.known_ids.binary_search(&target_id).is_err()
+                        && self.index.get(&target_id).is_none();
+                    self.has_omitted_retractions |= is_omitted;
+                    self.discarded_bytes += usize::from(is_omitted) * record.bytes().len();
+                    return !is_omitted;
+                }
+                let mut counts = MissingCounts::default();
+                let is_match =
+                    filter.match_and_count(record.payload(), record.timestamp().0, &mut counts);
                 if !is_match {
                     self.discarded_bytes += record.bytes().len();
                     if (self.scope.author).is_none_or(|author| record.author() == author) {

@@ -35,6 +35,8 @@ pub(super) struct StepQuery<'a> {
     pub known_ids: &'a [IdPrefix],
     /// See [`ScanRequest::lists_absent_ids`].
     pub lists_absent_ids: bool,
+    /// See [`ScanRequest::omits_unrelated_retractions`].
+    pub omits_unrelated_retractions: bool,
     /// The range in which the step counts votes. A request's `scope` may end earlier.
     pub ballot_range: AddressRange,
     pub known_histories: &'a KnownHistories,
@@ -72,6 +74,7 @@ pub(super) struct SourcePage {
     pub candidates: Option<IdSummary>,
     pub absent_ids: Vec<IdPrefix>,
     pub missing_values: MissingValues,
+    pub has_omitted_retractions: bool,
 }
 
 /// A store that a listing scans.
@@ -152,6 +155,7 @@ impl<'a> ScanSource<'a> {
             max_record_count: query.max_record_count,
             known_ids: summary,
             lists_absent_ids: query.lists_absent_ids,
+            omits_unrelated_retractions: query.omits_unrelated_retractions,
             target_bytes: matches!(self, Self::Holder(_)).then_some(query.target_bytes),
             ballot_range: query.ballot_range,
             known_histories: query.known_histories.clone(),
@@ -190,6 +194,7 @@ impl<'a> ScanSource<'a> {
             candidates: (page.candidates).filter(|it| needs_candidates && it.is_within_limit()),
             missing_values: page.missing_values,
             absent_ids: page.absent_ids,
+            has_omitted_retractions: page.has_omitted_retractions,
         }))
     }
 

@@ -1,6 +1,8 @@
 //! Withdrawn records: their reads, listings and writes, and the peers that missed the retraction.
 
+mod adoption;
 mod confirmation;
+mod cursors;
 mod forged_backups;
 mod full_stores;
 mod outside_slice;

@@ -118,6 +118,9 @@ fn parse_query(
         author: parameters.author,
         filter: filter.clone(),
         known_ids: Vec::new(),
+        omits_unrelated_retractions: parameters.unmatched_retractions != Some(true)
+            && (parameters.retractions != Some(true)
+                || parameters.known_targets_only == Some(true)),
         cursor: parameters.cursor.unwrap_or(IdPrefix([0; 16])),
         last_address: parameters.last_address.unwrap_or(Address::MAX),
         max_record_count: limit,

@@ -202,6 +202,13 @@ pub(super) async fn run_command(
             "unconfirmed: record {id} was exported, but no quorum of voters answered, so it may have been withdrawn."
         )?;
     }
+    for &range in &report.source_uncovered_ranges {
+        writeln!(
+            stderr,
+            "incomplete: the export that wrote the manifest was incomplete in the range {}, so the manifest may lack records of its query.",
+            format_range(range)
+        )?;
+    }
     stderr.flush()?;
     for &range in &report.uncovered_ranges {
         eprintln!(

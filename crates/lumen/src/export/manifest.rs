@@ -28,7 +28,7 @@ pub(super) struct Manifest {
     format: ExportFormat,
     record_count: usize,
     missing_counts: BTreeMap<String, u64>,
-    uncovered_ranges: Vec<AddressRange>,
+    pub uncovered_ranges: Vec<AddressRange>,
     /// Ascending.
     pub ids: Vec<RecordId>,
 }

@@ -65,8 +65,8 @@ pub async fn export_to_stream(
     let mut table = ExportTable::new(query.format, columns.clone())
         .map(|table| create_temporary_file().map(|file| (table, file)))
         .transpose()?;
-    let mut report = ExportReport::default();
-    let mut source = PageSource::start(client, query, source_manifest.take()).await?;
+    let mut report = ExportReport::new(source_manifest.as_ref());
+    let mut source = PageSource::start(client, query, source_manifest.take(), None).await?;
     while let Some(mut page) = source.read_page(&mut report).await? {
         let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
         page.records.retain(|record| record.retraction().is_none());
@@ -113,8 +113,9 @@ pub async fn export_to_file(
         .transpose()?;
     let mut file = PartialFile::open(path, query, network_id)?;
     let mut table = ExportTable::new(query.format, columns.clone());
-    let mut report = ExportReport::default();
-    let mut source = PageSource::start(client, query, source_manifest.take()).await?;
+    let mut report = ExportReport::new(source_manifest.as_ref());
+    let mut source =
+        PageSource::start(client, query, source_manifest.take(), cursor_file.as_ref()).await?;
     let resumed_ids = file.start_resumption(cursor_file.as_ref())?;
     let is_resumed = resumed_ids.is_some();
     source.skip_known_ids(resumed_ids.into_iter().flatten());

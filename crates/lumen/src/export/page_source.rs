@@ -6,6 +6,7 @@ use std::io;
 use futures::{StreamExt, stream};
 use lumen_core::{IdPrefix, RING_LENGTH, Record, RecordId};
 
+use super::cursor_file::CursorFile;
 use super::manifest::Manifest;
 use super::report::ExportReport;
 use super::{ExportFormat, ExportQuery};
@@ -32,9 +33,13 @@ impl PageSource {
         client: &Client,
         query: &ExportQuery,
         manifest: Option<Manifest>,
+        cursor_file: Option<&CursorFile>,
     ) -> anyhow::Result<Self> {
         let is_backup = query.format == ExportFormat::Backup;
-        let mut walk = Some(query.selection.start_walk(client, is_backup));
+        // These IDs are not among the known ones, because their records are to be written again.
+        let needs_all_retractions = manifest.is_some()
+            || cursor_file.is_some_and(|it| !it.unsaved_ids.earlier_ids().is_empty());
+        let mut walk = Some((query.selection).start_walk(client, is_backup, needs_all_retractions));
         if let Some(manifest) = &manifest {
             let status = client.get_status().await?;
             let archive_count = status.record_count * (RING_LENGTH / status.slice.length().max(1));
@@ -67,6 +72,15 @@ impl PageSource {
             Some(walk) => walk.read_page().await?,
             None => None,
         };
+        self.select_expected_records(page, report).await
+    }
+
+    /// With a manifest, reduces `page` to its records, and reads those that it lacks by their IDs.
+    async fn select_expected_records(
+        &mut self,
+        page: Option<RecordPage<Record>>,
+        report: &mut ExportReport,
+    ) -> anyhow::Result<Option<RecordPage<Record>>> {
         let Some(expected_ids) = self.expected_ids.as_mut().filter(|_| !self.is_finished) else {
             return Ok(page);
         };
@@ -102,6 +116,11 @@ impl PageSource {
             |id: &RecordId| uncovered_ranges.iter().any(|it| it.contains(id.address()));
         (report.unconfirmed_ids).extend(records.iter().map(Record::id).filter(is_uncovered));
         ids.retain(|id| records.binary_search_by_key(id, Record::id).is_err());
+        // The walk has asked the peers that a read would. A single address may only be too large to list.
+        let lacks_quorum = |id: &mut RecordId| {
+            (uncovered_ranges.iter()).any(|it| it.length() > 1 && it.contains(id.address()))
+        };
+        (report.unavailable_ids).extend(ids.extract_if(.., lacks_quorum));
         let client = &self.client;
         let read_record = async |id| (id, retry_while_overloaded(|| client.find_record(id)).await);
         let mut results = stream::iter(ids)
@@ -127,4 +146,25 @@ impl PageSource {
         records.sort_by_key(Record::id);
         Ok(Some(RecordPage::new(records, next_cursor)))
     }
+}
+
+#[tokio::test]
+async fn id_in_an_uncovered_range_is_unavailable_without_a_read() -> anyhow::Result<()> {
+    // The server closes each connection, so any read fails the page.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let client = Client::new(listener.local_addr()?, "token");
+    tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    let id = RecordId::from_record_bytes(b"record");
+    let mut source = PageSource {
+        client,
+        walk: None,
+        expected_ids: Some([id].into()),
+        is_finished: false,
+    };
+    let mut page = RecordPage::new(Vec::new(), None);
+    page.uncovered_ranges = vec![lumen_core::AddressRange::FULL];
+    let mut report = ExportReport::default();
+    (source.select_expected_records(Some(page), &mut report)).await?;
+    assert_eq!(report.unavailable_ids, [id]);
+    Ok(())
 }

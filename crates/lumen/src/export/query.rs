@@ -82,7 +82,13 @@ pub struct ExportSelection {
 }
 
 impl ExportSelection {
-    pub(super) fn start_walk(&self, client: &Client, is_backup: bool) -> RingWalk {
+    /// Without `needs_all_retractions`, only a backup or the known IDs of the walk are sure to get theirs.
+    pub(super) fn start_walk(
+        &self,
+        client: &Client,
+        is_backup: bool,
+        needs_all_retractions: bool,
+    ) -> RingWalk {
         let filter = self.filter.clone();
         let parameters = ListParameters {
             since_us: self.since_us,
@@ -93,6 +99,7 @@ impl ExportSelection {
             equalities: filter.equalities,
             ranges: filter.ranges,
             retractions: Some(true),
+            known_targets_only: (!needs_all_retractions).then_some(true),
             unmatched_retractions: is_backup.then_some(true),
             ..ListParameters::default()
         };

@@ -6,6 +6,7 @@ use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, RecordId};
 use serde::{Deserialize, Serialize};
 
+use super::manifest::Manifest;
 use crate::client::types::DecodedRetraction;
 
 /// The result of an export.
@@ -29,6 +30,9 @@ pub struct ExportReport {
     /// withdrawn since.
     #[serde(default)]
     pub withdrawn_count: u64,
+    /// The ranges in which the export that wrote the source manifest was incomplete.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_uncovered_ranges: Vec<AddressRange>,
     /// The retractions of the records of the source manifest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retractions: Vec<DecodedRetraction>,
@@ -44,11 +48,20 @@ pub struct ExportReport {
 }
 
 impl ExportReport {
+    pub(super) fn new(source_manifest: Option<&Manifest>) -> Self {
+        Self {
+            source_uncovered_ranges: source_manifest
+                .map_or(Vec::new(), |manifest| manifest.uncovered_ranges.clone()),
+            ..Self::default()
+        }
+    }
+
     /// The addresses at which the output may lack a record, or have a withdrawn one.
     pub(super) fn list_incomplete_ranges(&self) -> Vec<AddressRange> {
         let ids = self.unavailable_ids.iter().chain(&self.unconfirmed_ids);
         let addresses = ids.map(|id| AddressRange::new(id.address(), 1));
-        let ranges = self.uncovered_ranges.iter().copied().chain(addresses);
+        let ranges = (self.uncovered_ranges.iter()).chain(&self.source_uncovered_ranges);
+        let ranges = ranges.copied().chain(addresses);
         RangeSet::from_iter(ranges).iter().collect()
     }
 

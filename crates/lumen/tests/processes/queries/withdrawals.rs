@@ -65,6 +65,16 @@ async fn record_without_a_quorum_is_unconfirmed_in_each_answer_and_file() -> Res
             assert_eq!(has_marker, !is_confirmed);
         }
     }
+
+    client.set_paused(false).await?;
+    let arguments = "export --from-manifest all.json.false.json --manifest derived.json";
+    let mut command = cluster.build_command(0, &Vec::from_iter(arguments.split(' ')));
+    let message = "the export that wrote the manifest was incomplete";
+    assert_failure(command.current_dir(&directory), 4, message);
+    assert_eq!(
+        read_json("derived.json")?["uncovered_ranges"],
+        read_json("all.json.false.json")?["uncovered_ranges"]
+    );
     Ok(())
 }
 
@@ -79,6 +89,36 @@ fn sign_retraction(record: &Bytes, key: &lumen_core::SecretKey) -> Result<Bytes>
             .bytes()
             .clone(),
     )
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn filtered_cursor_reports_the_withdrawals_of_saved_and_unsaved_ids() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let directory = tempfile::tempdir()?;
+    let build_export = |name: &str| {
+        let mut command = cluster.build_command(1, &["export", "--where", "n=1", "--output", name]);
+        command.args(["--cursor", "cursor"]).current_dir(&directory);
+        command
+    };
+    std::os::unix::fs::symlink("absent", directory.path().join("link"))?;
+    for (index, is_cursor_saved) in [(1, true), (2, false)] {
+        let record = sign_record(1, index, br#"{"n":1}"#);
+        save_records(cluster.get_client(0), std::slice::from_ref(&record)).await?;
+        let name = format!("{index}.jsonl");
+        if is_cursor_saved {
+            assert_eq!(get_json(&mut build_export(&name))["record_count"], 1);
+        } else {
+            let arguments = ["--manifest", "link"];
+            assert_failure(build_export(&name).args(arguments), 1, "cannot create");
+            std::fs::remove_file(directory.path().join(name))?;
+        }
+        let retraction = sign_retraction(&record, &create_author_key(1))?;
+        save_records(cluster.get_client(0), &[retraction]).await?;
+        let report = get_json(&mut build_export(&format!("{index}.next.jsonl")));
+        assert_eq!(report["withdrawn_count"], 1, "{is_cursor_saved}");
+    }
+    Ok(())
 }
 
 #[tokio::test]
@@ -134,4 +174,27 @@ async fn check_export_after_a_late_failure(keeps_output: bool) -> Result<()> {
     let list = std::fs::read_to_string(directory.path().join("2.jsonl.withdrawn"))?;
     assert!(list.contains(&compute_id(&records[0]).to_string()));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another import is running")]
+async fn known_issue_open_prompt_blocks_another_withdrawal() {
+    use lumen::import::{PlanSummary, WithdrawalRequest, withdraw_records};
+
+    let cluster = TestCluster::start(4).await.unwrap();
+    let [id, other_id] = ["orchid", "nest"].map(|payload| {
+        let result = get_json(cluster.build_command(0, &["put"]).write_stdin(payload));
+        result["id"].as_str().unwrap().to_owned()
+    });
+    let request = WithdrawalRequest {
+        ids: vec![id.parse().unwrap()],
+        ..Default::default()
+    };
+    let directory = cluster.get_data_directory(0);
+    let confirm = |_: &PlanSummary| {
+        get_stdout(&mut build_command(directory, &["withdraw", &other_id]));
+        true
+    };
+    let progress = indicatif::ProgressBar::hidden();
+    (withdraw_records(directory, &request, &progress, &confirm).await).unwrap();
 }
