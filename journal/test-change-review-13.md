@@ -14,7 +14,7 @@ Its own changes, under "Restored" and "Checkers", have had no second reader. It 
 | `cluster_without_its_last_holders…` | The survivor that remembers the deleted founder is a case again. A founder no longer hands its vote to a single peer, so the order of the shutdowns does not matter. | Passes |
 | A ZIP with a photo | It is read without a question again, which is asserted. The question for quotes between tabs already had its test. | Passes |
 | `RECOVERY_TIMEOUT` of `lumen-bench machine` | 120 s again. The run for which it was raised missed 180 s too. | Not run |
-| `list_origins` | A rule test and a mutation cover a founder's first proposal. | The test passes. |
+| `list_origins` | A rule test and a mutation cover a founder's first proposal. | The test passes, and detects the mutant. |
 | The planted bug `deletion-before-handoff` | [It had stopped deleting anything.](bugs/planted-deletion-deleted-nothing.md) | Seeds 0 and 1 of `full-quotas` detect it. |
 | The fuzz target `exchanges` | [It refused to start.](bugs/fuzzing-of-0.4.0.md) | Passes |
 
@@ -44,6 +44,7 @@ The texts of all mutations and planted bugs are in the source. The other mutants
 | `lowered_disk_quota_shrinks…` | It compared two sizes that differ by the reserve file. A store test bounds the error of the status at 1,000 B. |
 | The checker's `not_found` beside an unmatched retraction; the simulated operator's wait | The reasons of review 10 hold. |
 | `no_priority_starves`, `work_that_times_out…`, `create_shedding_controller` | They asserted the rates of a replaced controller. The first has exact counts for writes, and the old bounds for other work. |
+| `known_issue_peer_without_reassembly…` | It stood for release 0.2.0, which cannot join. Deleted. |
 | `first_scrub_pass…` | Its 9 minutes were a rate of the scrub, which tests of the present rates replace. |
 
 ## Still weaker
@@ -59,6 +60,8 @@ The texts of all mutations and planted bugs are in the source. The other mutants
 
 ## Tests that changed for 0.4.0
 
+By reading the diffs up to 08918807. New tests that replace none were not judged.
+
 | Test | Verdict |
 |---|---|
 | The checker's rule for a recovery | Stricter: an address that has been complete on 8 machines may need none after 2 losses. |
@@ -66,7 +69,13 @@ The texts of all mutations and planted bugs are in the source. The other mutants
 | `failures_that_are_20_s_apart…` | The same seeds in CI. It no longer takes further ones, because seed 23 fails; that is an expected failure. |
 | The demo's choice of peers | Deleted with its function, which had avoided a bug. |
 | `late_timers_are_a_queuing_delay…`, `probes_decay_further…` | The same bounds for the case that keeps the rule, and a new test for the other. |
-| `replica_outside_the_slice_is_deleted…`, `changed_slice_costs…` | Their earlier forms. |
+| `replica_outside_the_slice_is_deleted…` | Its earlier form, with one recovery. |
+| `changed_slice_costs…` | Unchanged in the end: its older form fails on 8 of 16 seeds of any build, by its author's runs. |
+| `holders_that_withdrew_for_lack_of_room…` | The old test was wrong: it required a quorum from 2 of 4 replicas, which holds only at some addresses. **Weaker in that one of 12 seeds must have it, instead of seed 1.** All 12 must deny nothing, and have a quorum with 3. |
+| `replacement_withdraws_a_record_only_once…` | The old assertion withdrew a row that may be the pending one. The final state is asserted as before. |
+| `records_await_a_spread_only_where…` | Added and deleted within this release, with its rule. |
+| `write_outlasts_a_stall…`, `dataset_is_not_reported_as_withdrawn…` | Each waits for a settled ring before its fault, with the same assertions, by their authors' descriptions. |
+| The large tests of overloads | They must pass now, with unchanged bodies, but only with a release build. |
 | The import's notes for private rows, and its question on a second computer | The old assertions stated a false "Dropped" or a leak. Each keeps its counts. |
 | `ownership_model`, `withdrawal_model` | Each permits one more question, which a fix of a leak or a loss requires. No seed or limit is gone. |
 | The order of day and month | The old cases let a time of publication decide. The new test tries 8,640 of them. |

@@ -24,8 +24,7 @@ The tests are `nat/small_mtu.rs` in `lumen-net` and a variant of the test above.
 It costs about 1.3 kB per link and minute, and only after 8 packets of over 1,000 B. Fragments triple the number of datagrams, and packet loss can
 enable them until a whole probe passes (arithmetic). A join and 100 records take about 22 s on such a path, against 1 s (real processes).
 
-**Open.** On such a path, a hop to or from release 0.2.0 still carries no large packet, and the status lists no problem for it.
-`known_issue_peer_without_reassembly_receives_packets_over_a_small_mtu` shows that.
+On such a path, a hop to or from release 0.2.0 carried no large packet. That release can no longer join, so its expected-failure test is deleted.
 
 **Follow-up.** The third network tester, a model, found that a peer never joined at an MTU of 576, because only packets over 1,000 B started a probe. Every packet that
 may need fragments counts: `packets_just_above_the_smallest_mtu_start_a_probe`. A link also keeps its fragments if its peer is downgraded to 0.2.0, which is not supported.

@@ -182,20 +182,3 @@ async fn reassembly_accepts_any_order_and_refuses_unknown_links_and_invalid_head
     assert_eq!(receive_fragment(1, 1, 3), Some(vec![0, 1, 2]));
     assert_eq!(receive_fragment(1, 1, 3), None);
 }
-
-/// Release 0.2.0 drops fragments as packets of an unknown kind.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no large packet arrives")]
-async fn known_issue_peer_without_reassembly_receives_packets_over_a_small_mtu() {
-    let (fixture, pair) = create_fragmenting_pair(HostKind::Public).await;
-    fixture.switch.packets.set_filter(|_, sent| {
-        let packet = &sent.transmit.packet;
-        let is_udp = matches!(sent.transmit.link, Link::Udp(_));
-        (packet[0] != FRAGMENT_KIND && !(is_udp && packet.len() + 28 > 1200))
-            .then_some(Duration::ZERO)
-    });
-    assert!(
-        count_delivered_packets(&pair).await > 0,
-        "no large packet arrives"
-    );
-}
