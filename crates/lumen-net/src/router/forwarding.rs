@@ -158,17 +158,19 @@ pub(super) fn compute_forward_proof(
 impl Router {
     /// Returns whether this introducer is crowded, or `None` if it refuses. A relay always counts
     /// as crowded, so that its load does not grow with a network that has public peers. So does a
-    /// peer that may be behind an address-restricted NAT.
+    /// peer that may be behind an address-restricted NAT, or that only nearby peers may reach.
     pub(super) fn register_client(&mut self, now: Instant, peer_id: PeerId) -> Option<bool> {
-        match self.measurement.is_public {
-            _ if self.is_relay => Some(true),
-            _ if self.links.tcp_fallbacks.is_blocked_beyond_site() => None,
-            Some(false) if self.measurement.has_udp_dial_back() => {
-                (self.forwarder.register_client(now, peer_id)).map(|_| true)
-            }
-            Some(false) => None,
-            _ => self.forwarder.register_client(now, peer_id),
+        if self.is_relay {
+            return Some(true);
         }
+        let is_private = self.measurement.is_public == Some(false);
+        // Without an introducer of its own, this peer may be the only one that the client reaches.
+        if is_private && !self.measurement.has_udp_dial_back() && self.has_required_introducer() {
+            return None;
+        }
+        let is_last_resort = is_private || self.links.tcp_fallbacks.is_blocked_beyond_site();
+        (self.forwarder.register_client(now, peer_id))
+            .map(|is_crowded| is_crowded || is_last_resort)
     }
 
     /// Passes `inner` on, only between two holders of the secret and never with more bytes than

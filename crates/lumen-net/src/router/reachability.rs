@@ -59,6 +59,8 @@ pub(super) struct AddressMeasurement {
     pub local_addresses: Vec<SocketAddr>,
     /// The own address as other peers see it, in the widest scope.
     observed_address: Option<SocketAddr>,
+    /// Whether a dial-back has arrived at `observed_address` while the observers reported another port.
+    is_port_forwarded: bool,
     /// Whether `observed_address` is from the current network.
     is_current: bool,
     /// The latest observer in the scope of `observed_address`, and its report.
@@ -177,12 +179,30 @@ impl AddressMeasurement {
         self.observers.clear();
     }
 
+    /// Forgets the observers, which are silent. They may have been the only peers at `distance`, so nearer
+    /// ones may then prove a peer public that has no introducer. One without NAT asks those soon.
+    fn drop_observers(&mut self, has_introducer: bool) {
+        self.observers.clear();
+        let lacks_route = self
+            .is_public
+            .is_none_or(|is_public| !is_public && !has_introducer);
+        if lacks_route && self.distance > Distance::ZERO {
+            self.set_distance(Distance::ZERO);
+            if self
+                .observed_address
+                .is_some_and(|own| !self.is_translated(own))
+            {
+                self.check_interval = Duration::ZERO;
+            }
+        }
+    }
+
     /// A NAT can give outgoing flows other ports than the one that it forwards. Returns the forwarded
     /// address in place of the `report` of such a flow.
     fn resolve_forwarded_port(&self, report: SocketAddr) -> SocketAddr {
         let is_forwarded = |own: &SocketAddr| {
             own.ip() == report.ip()
-                && Some(own.port()) == self.get_listen_port()
+                && self.is_port_forwarded
                 && self.has_udp_dial_back()
                 && self.is_translated(report)
         };
@@ -292,7 +312,8 @@ impl Router {
         match link {
             Link::Udp(_) => {
                 let is_first = measurement.udp_dial_back_token.replace(token) != Some(token);
-                measurement.observed_address = Some(socket_address);
+                measurement.is_port_forwarded |=
+                    measurement.observed_address.replace(socket_address) != Some(socket_address);
                 if measurement.needs_tcp_dial_back(socket_address) {
                     if is_first && let Some((peer_id, observer)) = measurement.check.observer {
                         let port = socket_address.port();
@@ -393,6 +414,7 @@ impl Router {
             if measurement.observed_address != Some(report) {
                 measurement.set_distance(Distance::ZERO);
                 measurement.unsolicited_distance = Distance::ZERO;
+                measurement.is_port_forwarded = false;
                 self.links.tcp_fallbacks.own_address = Some(report);
             }
             if measurement.observed_address.map(|own| own.ip()) != Some(report.ip()) {
@@ -467,14 +489,11 @@ impl Router {
         }
         let unconfirmed_count = check.request_count - check.confirmed_count;
         if unconfirmed_count >= MAX_UNCONFIRMED_COUNT {
-            measurement.observers.clear();
+            measurement.drop_observers(has_introducer);
             return measurement.finish_check(now);
         }
         let Some(port) = port.filter(|_| !measurement.observers.is_empty()) else {
-            // Without any result, that of a nearer observer is better than none.
-            if measurement.is_public.is_none() {
-                measurement.set_distance(Distance::ZERO);
-            }
+            measurement.drop_observers(has_introducer);
             measurement.extra_report_backoff = AttemptBackoff::default();
             measurement.next_request_at = None;
             return;

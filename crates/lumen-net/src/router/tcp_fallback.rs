@@ -19,6 +19,9 @@ const MIN_UNANSWERED_COUNT: u32 = 2;
 const DESTINATION_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval of the probes of one destination doubles from this value.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A site counts as blocked only while TCP arrives from outside, because the block may have been that
+/// of the only outside peer. It covers several heartbeats.
+const BLOCK_LIFETIME: Duration = Duration::from_secs(30);
 
 /// A destination that has sent no datagram since its first probe.
 #[derive(Default)]
@@ -38,6 +41,8 @@ pub(super) struct TcpFallbacks {
     /// A destination at this distance has answered only over TCP, and datagrams come only from
     /// nearer ones. So a firewall around the own site blocks UDP.
     blocked_distance: Option<Distance>,
+    /// The latest arrival over TCP from that far.
+    block_confirmed_at: Option<Instant>,
 }
 
 impl TcpFallbacks {
@@ -48,6 +53,7 @@ impl TcpFallbacks {
             own_address,
             received_at: Default::default(),
             blocked_distance: None,
+            block_confirmed_at: None,
         }
     }
 
@@ -72,16 +78,21 @@ impl TcpFallbacks {
         let distance = self.get_distance(source);
         self.destinations.remove(&source);
         self.received_at[distance.to_index()] = Some(now);
-        (self.blocked_distance).take_if(|blocked_distance| distance >= *blocked_distance);
+        let has_expired = (self.block_confirmed_at).is_none_or(|time| now - time > BLOCK_LIFETIME);
+        (self.blocked_distance)
+            .take_if(|blocked_distance| has_expired || distance >= *blocked_distance);
     }
 
     /// Returns whether `address` was probed, and so has fallen back to TCP.
     pub fn record_tcp_answer(&mut self, now: Instant, address: SocketAddr) -> bool {
+        let distance = self.get_distance(address);
+        if self.blocked_distance.is_none_or(|it| distance >= it) {
+            self.block_confirmed_at = Some(now);
+        }
         let Some(entry) = self.destinations.get_mut(&address) else {
             return false;
         };
         entry.has_answered_tcp = true;
-        let distance = self.get_distance(address);
         let is_recent =
             |time: &Option<Instant>| time.is_some_and(|time| now - time < UDP_SILENCE_TIMEOUT);
         let (nearer, others) = self.received_at.split_at(distance.to_index());

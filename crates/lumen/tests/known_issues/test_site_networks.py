@@ -56,6 +56,60 @@ def test_tcp_fallback_works_beside_udp_within_the_site(
     assert poll_until(lambda: cluster.is_complete() and workstation.has_quorums(), 50), workstation
 
 
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("fault", ["dial_backs", "udp"])
+def test_firewall_of_a_former_distant_peer_leaves_no_mark(
+    cluster: Cluster, internet: Internet, is_control: bool, fault: str
+) -> None:
+    """The only member in another /16 loses its dial-backs or all UDP, and then stops."""
+    [server] = add_sites(cluster, internet, "public", 1)
+    laptops = add_sites(cluster, internet, "port_restricted", 4)
+    site = internet.add_site("routed")
+    if fault == "dial_backs" and not is_control:
+        port = FIRST_PORT + len(cluster.peers)
+        site.add_router_rule("forward", f"oifname wan udp sport != {port} drop")
+    distant_peer = cluster.add_peer(host=site.host)
+    time.sleep(20)
+    if fault == "udp" and not is_control:
+        site.add_router_rule("forward", "meta l4proto udp drop")
+        time.sleep(40)
+    distant_peer.stop()
+
+    def has_recovered() -> bool:
+        states = {laptop.get_status()["reachability"]["state"] for laptop in laptops}
+        return server.is_public() and states == {"behind_nat"}
+
+    assert poll_until(has_recovered, 150), [server, *laptops]
+
+
+def test_peer_behind_a_full_cone_nat_follows_its_new_outside_port(
+    cluster: Cluster, internet: Internet, is_control: bool
+) -> None:
+    """The NAT keeps the listen port at first. After its restart, it maps that to another one."""
+    servers = add_sites(cluster, internet, "public", 3)
+    site, port = internet.add_site(), FIRST_PORT + len(cluster.peers)
+
+    def map_port(outside_port: int) -> None:
+        condition = f"iifname wan meta l4proto {{ tcp, udp }} th dport {outside_port}"
+        source = f"oifname wan udp sport {port} snat to {site.public_ip}:{outside_port}"
+        site.router.run_script(f"""nft 'flush chain home pre
+            add rule home pre {condition} dnat to {site.lan_ip}:{port}
+            insert rule home post {source}'""")
+        site.flush_connection_tracking()
+
+    map_port(port)
+    [peer] = cluster.add_peers_on([site.host])
+    wait_for_setup(peer.is_public, "the peer is public")
+    map_port(port if is_control else port + 10_000)
+    time.sleep(40)
+    for server in servers:
+        server.kill()
+
+    joiner = cluster.add_peer(host=internet.add_site().host, ticket=peer.get_ticket())
+
+    assert poll_until(lambda: joiner.get_status()["neighbor_count"] > 0, 30), joiner
+
+
 @pytest.mark.slow
 @pytest.mark.timeout(900)
 def test_home_servers_stay_in_the_ring_after_address_changes(

@@ -1,0 +1,13 @@
+# A full-cone NAT's new outside port was never adopted
+
+**Found by** the tester of the reachability fixes, a model, on real processes. The support for forwarded ports behind random NATs caused it.
+
+**Symptom.** A NAT that had kept the listen port mapped it to another one. The peer went on advertising the first, and a ring that depended on it fell apart.
+
+**Cause.** Every report with the same IP address was taken for an outgoing flow beside a forwarded listen port.
+
+**Fix.** That holds only once a dial-back has arrived at the listen port while the observers reported another. It costs a forwarded server one more check if its first observer had contacted it.
+
+**Test.** `test_peer_behind_a_full_cone_nat_follows_its_new_outside_port`.
+
+**Open.** With a single observer, the new port is not adopted; that is older. And the only public peer behind such a NAT needed 33 s instead of 1 s to be public after a restart, because its one undelegated dial-back tests the listen port.
