@@ -27,3 +27,17 @@ The client tester, a model, also found that `@date` lacked short Roman months in
 **Cost.** A date with trailing text, such as `2024-05-20 morning`, is now counted as unusable. Holders evaluate dates, so this is part of wire version 7.
 
 **Tests.** `no_time_of_publication_decides_the_date_order`, `timestamp_from_before_the_first_publication_decides_the_date_order`, `range_on_datum_puts_the_day_first`, and 19 cases in `date_column_is_iso_8601_for_each_usual_spelling`.
+
+## Regressions of those fixes
+
+The import tester, a model, found three on real processes.
+
+| Symptom | Fix |
+|---|---|
+| The volunteer guide's import of slash dates gave 20 of May's 31 days | A timestamp in the first millisecond of a reading in UTC decides. An import dates identical rows a microsecond apart. |
+| An animal's `tag` was read as the day | It counts only beside `monat`. |
+| The placeholder `x` was October | A Roman month is in upper case, and `X` needs a day. |
+
+The tests are `timestamp_at_midnight_utc_decides_the_date_order` and 5 cases in `date_column_is_iso_8601_for_each_usual_spelling`.
+
+**Open.** With a time or another zone, an imported date stays an interval: `known_issue_imported_slash_date_with_a_time_is_an_interval`. A client that rounds the time of publication down to midnight UTC swaps a date on the other of its days: `known_issue_publication_at_midnight_utc_decides_the_date_order`.

@@ -22,3 +22,5 @@ That replaces the cause of the omission in the hash, so hiding an unread sheet n
 **Cost.** One question if a withdrawal coincides with an edit of an unread table, and every unread sheet is parsed. The results of formulas do not count, because a summary would ask at each correction. A row that is copied to such a table, and deleted only after another import, counts as deleted.
 
 **Tests.** `changed_result_of_a_formula_in_an_unread_sheet_causes_no_question`, `hiding_a_known_unread_sheet_causes_no_question` and `row_that_moves_to_a_known_unread_table_is_withdrawn_only_after_a_question`.
+
+**Open.** The import tester, a model, found that a workbook with one dataset per sheet asks at each correction if both sheets are edited. The lost row was worse, so this stays: `known_issue_edit_of_the_table_of_another_dataset_causes_a_question`.

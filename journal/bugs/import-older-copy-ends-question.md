@@ -16,3 +16,6 @@ It stays due until an import has a new row that neither corrects nor copies a re
 **Tests.** `older_copy_does_not_end_the_question_about_last_rows_on_a_second_computer`, `new_source_asks_about_a_withheld_row_on_a_second_computer`, `stdin_with_a_new_source_asks_once_about_a_withheld_row_on_a_second_computer` and `restored_data_directory_asks_about_the_last_rows_of_a_later_import`.
 
 **Open.** Stdin stores no answer, so with the newest row first it asks at every import: `known_issue_stdin_with_the_newest_row_first_always_asks_on_a_second_computer`.
+
+**A file that has grown at the top,** found by the import tester, a model, on real processes. With more new rows above the published ones than published ones, it counted as another file, and its skipped row was published without a question.
+It now also counts as a version if it has every unlogged record with its columns: `file_that_has_grown_at_the_top_asks_about_withheld_rows_on_a_second_computer`. Beside another file with those columns, it stays open: `known_issue_file_that_has_grown_at_the_top_publishes_a_withheld_row_beside_another_file`.

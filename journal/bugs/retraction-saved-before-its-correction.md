@@ -23,3 +23,7 @@ The test is `replacement_keeps_a_record_while_an_edit_that_it_cannot_pair_is_pen
 **A third case,** found by reading, by a model. After a formula has renumbered the keys, a record's successor is another observation, and its own row can still be pending under a new key.
 So pairing no longer matters: every withdrawal of a saved record that is not private waits until no row of the file is pending. One pending row thus defers all corrections, and deletions too: after a deletion, the last key looks deleted, although its row has moved up.
 The test is `replacement_keeps_a_record_whose_row_is_pending_under_another_key`.
+
+**A fourth case,** found by the import tester, a model, on real processes. A private row had taken the row number of another record, which was withdrawn at once while its new version was pending.
+Only equal cells, a UUID, a URI or a serial number now exempt a record from the wait: `offline_replacement_keeps_a_record_whose_short_key_a_private_row_has_taken`.
+The cost is that an edited private row with a short key waits too. **Open:** nothing identifies the record of a renumbered private row, so it stays public until the command is repeated online: `known_issue_offline_replacement_defers_a_renumbered_private_row`.

@@ -13,7 +13,7 @@
 
 **Cause.** Only an invalid stamp caused the search for records that the log lacks. But a valid one is no evidence about other computers, and none that the log is whole.
 
-**Fix.** A command that removes rows first lists the author's records in the ring, without those that the peer has. Any result invalidates the stamp. Offline, the command continues with a note.
+**Fix.** A command that removes rows first lists the author's records in the ring, without those that the peer has. Any result makes that command search the network. Offline, the command continues with a note.
 And the file `unlogged-records-v1` keeps the second fact apart from the stamp. A backup with new records of the author, a renewal beside unsigned records and two versions of the log create it. With it, the own records are searched as the network's would be.
 
 | Rejected | Reason |
@@ -27,3 +27,7 @@ With the marker, each import reads all own records.
 **What remains.** A backup that an earlier commit restored has left no marker. After a rollback, the options and withheld rows of that time are lost.
 
 **Tests.** `row_from_another_computer_is_noticed_despite_a_valid_stamp`, `row_from_another_computer_is_noticed_after_a_backup_has_made_it_an_own_record`, `own_record_that_an_outdated_log_lacks_is_noticed_after_the_stamp_is_renewed`, and `own_withdrawals_leave_the_stamp_valid` against needless searches.
+
+**Regressions,** found by the import tester, a model, on real processes. At first a result invalidated the stamp, so one record from a second computer ended every offline import on the first. The stamp now stays, and a later import without removals does not search, as before; the first test above covers it.
+
+Two stay open, because the missed records were worse. After a copy of the data directory, the marker stays for good, and each `lumen put` with a dataset's columns counts as foreign: `known_issue_own_record_stops_a_withdrawal_after_the_data_directory_is_copied`. And the listing takes 20 s to fail just after the network is lost, also in a dry run; that has no test.

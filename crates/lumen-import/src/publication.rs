@@ -251,7 +251,7 @@ async fn publish_rows(
     Ok((summary, report))
 }
 
-/// Removes and returns the withdrawals of saved records whose new version may not be saved. A retraction is final and
+/// Removes and returns the withdrawals whose new version may not be saved. A retraction is final and
 /// spreads at once, so the loss of this peer would otherwise leave neither version of the row.
 /// `withdrawals` has the order of those in `plan`.
 async fn defer_withdrawals(
@@ -259,15 +259,10 @@ async fn defer_withdrawals(
     plan: &ImportPlan,
     withdrawals: &mut Vec<Withdrawal>,
 ) -> anyhow::Result<Vec<Withdrawal>> {
-    if plan.withdrawals.is_empty() {
-        return Ok(Vec::new());
-    }
-    // The loss of this peer can take an unsaved record too, and a deferral would let the outbox publish it.
-    let unsaved_ids = list_write_ids(submitter.client, PENDING_WRITES).await?;
-    let is_urgent = |(row, index): &(PublishedRow, Option<usize>)| {
-        index.is_none() && row.dropped_index.is_some() || unsaved_ids.contains(&row.get_id())
-    };
-    if plan.withdrawals.iter().all(is_urgent) {
+    // A pending record waits too: the restore of a backup makes saved records pending.
+    let is_private =
+        |(row, index): &(PublishedRow, Option<usize>)| index.is_none() && row.is_proven_private();
+    if plan.withdrawals.iter().all(is_private) {
         return Ok(Vec::new());
     }
     // The rows that an interrupted `--replace` has published.
@@ -282,7 +277,7 @@ async fn defer_withdrawals(
     let is_deferred = |(_, retraction): &mut Withdrawal| {
         let is_refused =
             (retraction.successor).is_some_and(|id| refused_ids.contains(&id.prefix()));
-        !planned.next().is_some_and(is_urgent) && (is_refused || !pending_ids.is_empty())
+        !planned.next().is_some_and(is_private) && (is_refused || !pending_ids.is_empty())
     };
     Ok(withdrawals.extract_if(.., is_deferred).collect())
 }

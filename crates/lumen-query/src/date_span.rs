@@ -88,9 +88,12 @@ impl DateSpan {
     }
 
     /// Whether `timestamp_us` was derived from the first day. A client can publish at any time of day, so only
-    /// its age proves that it is no time of publication.
+    /// its age, or midnight UTC plus the offset of a row, shows that it is no time of publication.
     pub(crate) fn is_source_of(&self, timestamp_us: i64) -> bool {
-        timestamp_us < MIN_PUBLICATION_US && self.starts_near(timestamp_us)
+        let midnight = jiff::tz::Offset::UTC.to_timestamp(self.first.into());
+        let offset_us = midnight.map(|it| timestamp_us.saturating_sub(it.as_microsecond()));
+        offset_us.is_ok_and(|it| (0..MAX_ROW_OFFSET_US).contains(&it))
+            || timestamp_us < MIN_PUBLICATION_US && self.starts_near(timestamp_us)
     }
 
     /// Whether an import can have derived `timestamp_us` from the first day and a time in whole seconds.

@@ -226,8 +226,10 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
     (suffix == word || !name.contains(is_digit) && split_meridiem(name).is_none()).then_some(zone)
 }
 
+/// Only in upper case, because `x` is a placeholder.
 pub(crate) fn is_roman_month(text: &str) -> bool {
     (ROMAN_MONTHS.split(' ')).any(|numeral| numeral.eq_ignore_ascii_case(text))
+        && !text.contains(char::is_lowercase)
 }
 
 fn is_year(part: &str) -> bool {

@@ -18,7 +18,9 @@ const SPECIES_PATHS: &str = "species|scientificName|taxonName|taxon.name|Wetensc
 const DATE_PATHS: &str = "eventDate|observed_on|observationDate|date|obsDt|dateObserved|\
     collectionDate|dateCollected|earliestDateCollected|datum|fecha|datetime|\
     time_observed_at|observed_at";
-const DATE_PART_PATHS: [&str; 3] = ["year|jaar|jahr", "month|maand|monat", "day|dag|tag"];
+const DATE_PART_PATHS: [&str; 3] = ["year|jaar|jahr", "month|maand|monat", "day|dag"];
+/// Used only beside `monat`, because an English `tag` identifies an animal.
+const GERMAN_DAY_PATHS: &str = "day|dag|tag";
 /// Those of the longitude and the latitude, which is the order of GeoJSON.
 const POSITION_PATHS: [&str; 2] = [
     "decimalLongitude|longitude|lon|lng|long",
@@ -201,10 +203,16 @@ fn join_date_parts(members: &Members) -> Option<DateSpan> {
             _ => is_month_name.then(|| text.into()),
         }
     };
-    let parts = (DATE_PART_PATHS.iter().enumerate()).map_while(|(index, paths)| {
+    let mut part_paths = DATE_PART_PATHS;
+    if find_in_paths(members, "monat", &Some).is_some() {
+        part_paths[2] = GERMAN_DAY_PATHS;
+    }
+    let parts = (part_paths.iter().enumerate()).map_while(|(index, paths)| {
         find_in_paths(members, paths, &|it| parse_part(it, index == 1))
     });
-    let parts = Vec::from_iter(parts);
+    let mut parts = Vec::from_iter(parts);
+    // Without a day, `X` can be the placeholder of an unknown month.
+    parts.pop_if(|part| part == "X");
     parts.first().filter(|year| year.len() == 4)?;
     DateSpan::parse(&parts.join(" "), DateOrder::DayFirst)
 }

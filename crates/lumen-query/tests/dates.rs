@@ -29,8 +29,8 @@ fn date_column_is_iso_8601_for_each_usual_spelling() {
         (r#""Datum":"06.05.2024 10:00""#, "2024-05-06"),
         (r#""Datum":"06/05/2024""#, "2024-05-06"),
         (r#""observed_on":"14.VI.1987""#, "1987-06-14"),
-        (r#""date":"03/05/2024""#, "2024-03-05/2024-05-03"),
-        (r#""date":"05/03/2024""#, "2024-03-05/2024-05-03"),
+        (r#""date":"03/05/2024""#, "2024-05-03"),
+        (r#""date":"05/03/2024""#, "2024-05-03"),
         (r#""date":"07/06/2024""#, "2024-06-07/2024-07-06"),
         (r#""date":"1987-06-00""#, "1987-06"),
         (r#""date":"198X""#, "1980-01-01/1989-12-31"),
@@ -74,8 +74,13 @@ fn date_column_is_iso_8601_for_each_usual_spelling() {
             r#""Datum":"4326","Year":2024,"Month":5,"Day":3"#,
             "2024-05-03",
         ),
-        (r#""date":"05.03.2024""#, "2024-03-05/2024-05-03"),
+        (r#""date":"05.03.2024""#, "2024-05-03"),
         (r#""Jahr":2024,"Monat":"VI","Tag":3"#, "2024-06-03"),
+        (r#""year":2024,"month":5,"tag":17"#, "2024-05"),
+        (r#""year":2024,"month":5,"tag":"red""#, "2024-05"),
+        (r#""year":2024,"month":"x","day":"x""#, "2024"),
+        (r#""year":2024,"month":"X","day":"X""#, "2024"),
+        (r#""year":2024,"month":"X","day":3"#, "2024-10-03"),
         (r#""date":"05.13.2024""#, "2024-05-13"),
         (r#""date":"0000-06-14","@date":"2024""#, ""),
         (r#""modified":"2024-05-31","date":"spring""#, ""),
@@ -166,8 +171,13 @@ fn timestamp_from_before_the_first_publication_decides_the_date_order() {
 #[test]
 fn no_time_of_publication_decides_the_date_order() {
     let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
-    for date in ["05/03/2024", "05/03/2024 6:10", "05/03/2024 6:10:07"] {
-        for seconds in (0..86_400).step_by(60).flat_map(|it| [it, it + 7]) {
+    for date in [
+        "05/03/2024",
+        "05.03.2024",
+        "05/03/2024 6:10",
+        "05/03/2024 6:10:07",
+    ] {
+        for seconds in (0..86_400).step_by(60).flat_map(|it| [it, it + 7]).skip(1) {
             let payload = format!(r#"{{"date":"{date}"}}"#);
             let timestamp_us = MAY_3_2024_US + seconds * 1_000_000;
             let row = columns.project_payload(payload.as_bytes(), timestamp_us);
@@ -193,4 +203,43 @@ fn placeholder_year_is_a_valid_bound() {
         assert_eq!(evaluate_filter(&filter, r#"{"date":"2024"}"#), Some(true));
         assert_eq!(evaluate_filter(&filter, r#"{"date":"0001-01-01"}"#), None);
     }
+}
+
+fn project_date(text: &str, timestamp_us: i64) -> serde_json::Value {
+    let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
+    let row = columns.project_payload(format!(r#"{{"date":"{text}"}}"#).as_bytes(), timestamp_us);
+    serde_json::from_slice::<serde_json::Value>(&row).unwrap()["date"].take()
+}
+
+#[test]
+fn timestamp_at_midnight_utc_decides_the_date_order() {
+    let interval = "2024-03-05/2024-05-03";
+    for (offset_us, expected) in [
+        (-1, interval),
+        (0, "2024-05-03"),
+        (1, "2024-05-03"),
+        (1000, interval),
+    ] {
+        assert_eq!(
+            project_date("03/05/2024", MAY_3_2024_US + offset_us),
+            expected
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the day is unknown")]
+fn known_issue_imported_slash_date_with_a_time_is_an_interval() {
+    let date = project_date("03/05/2024 6:00", MAY_3_2024_US + 21_600_000_000);
+    assert_eq!(date, "2024-05-03", "the day is unknown");
+}
+
+#[test]
+#[should_panic(expected = "the time of publication decides")]
+fn known_issue_publication_at_midnight_utc_decides_the_date_order() {
+    let date = project_date("05/03/2024", MAY_3_2024_US);
+    assert_eq!(
+        date, "2024-03-05/2024-05-03",
+        "the time of publication decides"
+    );
 }

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::digest_cache::{DigestCache, NO_DIGEST, PARTITION_COUNT, RETRACTION_DIGEST};
 use super::published_rows::{PublishedRows, SAMPLE_RECORD_COUNT};
 use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
-use super::{Comparison, ImportPlan};
+use super::{Comparison, ImportPlan, StampVerdict};
 use crate::datasets::{IdSet, mark_unlogged_records, may_have_unlogged_records};
 use crate::{DuplicateCheck, QuestionKind, start_phase};
 
@@ -116,12 +116,13 @@ impl Comparison<'_> {
         }
         // A valid stamp is evidence enough for new rows, but not for saying that a row is no longer public.
         let removes_rows = options.replace || !self.file.details.dropped_rows.is_empty();
-        let has_failed_search = removes_rows
-            && options.duplicate_check.is_none()
-            && !records.verify_stamp(directory).await?;
+        let verdict = match removes_rows && options.duplicate_check.is_none() {
+            true => records.verify_stamp(directory).await?,
+            false => StampVerdict::Confirmed,
+        };
         let mut searches_network = match options.duplicate_check {
             Some(scope) => scope == DuplicateCheck::Network,
-            None => needs_network_search(directory)?,
+            None => verdict == StampVerdict::Refuted || needs_network_search(directory)?,
         };
         let min_record_count = MIN_RECORDS_PER_ROW_FOR_SELECTION * self.identities.len() as u64;
         let mut selects = client.get_status().await?.store.own_record_count >= min_record_count;
@@ -151,14 +152,16 @@ impl Comparison<'_> {
                 continue;
             }
             if has_remote_rows {
-                invalidate_stamp(directory).context(STAMP_ERROR)?;
+                if verdict != StampVerdict::Refuted || is_damaged {
+                    invalidate_stamp(directory).context(STAMP_ERROR)?;
+                }
             } else if !options.dry_run && (searches_network || is_stamp_valid(directory)) {
                 if plan.has_unsigned_records && !is_stamp_valid(directory) {
                     mark_unlogged_records(directory).context(STAMP_ERROR)?;
                 }
                 commit_stamp(directory).context(STAMP_ERROR)?;
             }
-            plan.has_failed_search = has_failed_search && !searches_network;
+            plan.has_failed_search = verdict == StampVerdict::Unverified && !searches_network;
             plan.has_logged_omission = self.find_logged_omission(client, &plan).await?;
             block_in_place(|| self.check_plan(&plan))?;
             // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.

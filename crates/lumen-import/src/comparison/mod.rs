@@ -37,7 +37,7 @@ pub use plan::ImportPlan;
 pub use published_rows::PublishedRow;
 #[cfg(test)]
 pub use published_rows::PublishedRows;
-pub use remote_records::FAILED_SEARCH_NOTE;
+pub use remote_records::{FAILED_SEARCH_NOTE, StampVerdict};
 pub use withheld_rows::hash_column_names;
 
 use crate::columns::hash_column_name;

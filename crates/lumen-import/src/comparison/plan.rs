@@ -82,6 +82,8 @@ pub struct ImportPlan {
     pub adopted_ids: Vec<IdPrefix>,
     /// Whether the file has every row that the author has published.
     pub has_all_published_rows: bool,
+    /// Whether the file has every record with the dataset's columns that the record log lacks.
+    pub has_all_unlogged_rows: bool,
     pub similar_dataset: Option<SimilarDataset>,
     /// Whether records that neither are in the dataset nor equal a row can change the plan.
     pub needs_all_records: bool,
@@ -267,6 +269,7 @@ impl Comparison<'_> {
         let sum = self.datasets.sum_unsigned_records(all_ids)?;
         ids.retain(|id| !owners.contains_key(id) && !published.withdrawn_ids.contains(id));
         plan.adopted_ids.iter().for_each(|id| _ = ids.remove(id));
+        plan.has_all_unlogged_rows = self.settings.dataset.is_some() && ids.is_empty();
         let dataset = self.settings.get_stored_dataset();
         if dataset.is_none_or(|it| it.unlogged_record_sum == sum)
             || self.settings.is_forgotten(FOREIGN_RECORDS)

@@ -37,6 +37,12 @@ impl PublishedRow {
     pub fn get_id(&self) -> IdPrefix {
         self.record_id.prefix()
     }
+
+    /// Whether it is the record of a dropped private row. A short key is no proof, because rows can be renumbered.
+    pub fn is_proven_private(&self) -> bool {
+        let has_long_key = self.identity.key_kind >= KeyKind::SerialNumber;
+        self.has_dropped_cells || self.dropped_index.is_some() && has_long_key
+    }
 }
 
 #[derive(Default)]

@@ -3,13 +3,12 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use itertools::Itertools;
 use lumen_client::ring_walk::RingWalk;
 use lumen_core::{RING_LENGTH, Record};
 
 use super::listing::{NETWORK_PHASE, select_author};
-use super::stamp::invalidate_stamp;
 use super::{AuthorRecords, RecordScope, list_write_ids, needs_network_search};
 use crate::datasets::IdSet;
 use crate::start_phase;
@@ -17,19 +16,29 @@ use crate::start_phase;
 pub const FAILED_SEARCH_NOTE: &str = "The network could not be searched. If another computer has your \
     key, the rows that it has published may stay public: repeat the command online.";
 
+/// What the network says about a valid import stamp.
+#[derive(Clone, Copy, PartialEq)]
+pub enum StampVerdict {
+    /// The stamp is right, or is invalid anyway.
+    Confirmed,
+    /// The network has a record of the author that is no own record.
+    Refuted,
+    /// The network did not answer.
+    Unverified,
+}
+
 impl AuthorRecords<'_> {
-    /// Invalidates the import stamp if the network has a record of the author that is no own record. Returns false
-    /// if a valid stamp stays unverified, because an offline peer must still omit and withdraw rows.
-    pub async fn verify_stamp(&self, data_directory: &Path) -> Result<bool> {
+    /// Leaves the stamp unchanged, because an offline peer must still publish, omit and withdraw rows.
+    pub async fn verify_stamp(&self, data_directory: &Path) -> Result<StampVerdict> {
         if needs_network_search(data_directory)? {
-            return Ok(true);
+            return Ok(StampVerdict::Confirmed);
         }
         let status = self.0.get_status().await?;
         if status.is_paused
             || status.neighbor_count == 0
             || !status.ranges_without_quorum.is_empty()
         {
-            return Ok(false);
+            return Ok(StampVerdict::Unverified);
         }
         // The network has a withdrawn record until its retraction is saved.
         let mut known_ids = IdSet::default();
@@ -54,15 +63,14 @@ impl AuthorRecords<'_> {
         loop {
             match walk.read_page().await {
                 Ok(Some(page)) if page.records.iter().any(is_remote) => {
-                    invalidate_stamp(data_directory).context("cannot update the import stamp")?;
-                    return Ok(true);
+                    return Ok(StampVerdict::Refuted);
                 }
                 Ok(Some(page)) if page.uncovered_ranges.is_empty() => {
                     let position = page.next_cursor.map(|cursor| cursor.address().into());
                     self.2.set_position(position.unwrap_or(RING_LENGTH));
                 }
-                Ok(None) => return Ok(true),
-                Ok(Some(_)) | Err(_) => return Ok(false),
+                Ok(None) => return Ok(StampVerdict::Confirmed),
+                Ok(Some(_)) | Err(_) => return Ok(StampVerdict::Unverified),
             }
         }
     }

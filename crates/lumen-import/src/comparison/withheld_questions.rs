@@ -149,8 +149,8 @@ impl Comparison<'_> {
         let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
         let mut indexes = plan.new_indexes.clone();
         // Another file can have a few equal rows.
-        let is_version =
-            indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
+        let is_version = plan.has_all_unlogged_rows
+            || indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
         let is_unseen = |index| unseen_indexes.binary_search(&index).is_ok();
         let is_passed =
             |index| is_version && (is_unchanged || is_unseen(index) || index < last_index);

@@ -182,8 +182,10 @@ impl Comparison<'_> {
             let has_answer =
                 !self.is_own_entry(&row) && own_identities.contains(&get_identity(&row));
             let has_long_key = self.may_identify_row(row.hashes.key);
+            // A withdrawn dataset has no public key that could show its numbering to be separate.
             let has_unique_key = has_long_key
                 || self.names_observation
+                    && row.reason != Withdrawn
                     && self.find_key_index(&row).is_some()
                     && !separate_tags.contains(&row.dataset_tag);
             has_short_key_match |= has_unique_key && !has_long_key && !has_answer && !is_in_file;

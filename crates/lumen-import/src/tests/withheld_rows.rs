@@ -721,7 +721,7 @@ fn private_row_that_another_file_or_source_has_published_is_dropped_only_after_i
 }
 
 #[test]
-fn growing_file_is_asked_at_most_once_about_the_row_numbers_of_a_withdrawn_dataset() -> Result<()> {
+fn growing_file_is_not_asked_about_the_row_numbers_of_a_withdrawn_dataset() -> Result<()> {
     let create_table = |species, row_count| {
         let rows = (1..=row_count).map(|number| format!("{number},{species}\n"));
         format!("occurrenceID,species\n{}", String::from_iter(rows))
@@ -729,13 +729,7 @@ fn growing_file_is_asked_at_most_once_about_the_row_numbers_of_a_withdrawn_datas
     let mut peer = MemoryPeer::new()?;
     peer.assert_counts("a.csv", create_table("Heron", 5), [5, 0]);
     peer.withdraw_dataset("a")?;
-    peer.assert_question("b.csv", create_table("Coot", 1), "you have withdrawn");
-    peer.assert_counts(
-        "b.csv --forget withdrawn-rows",
-        create_table("Coot", 1),
-        [1, 0],
-    );
-    for row_count in 2..5 {
+    for row_count in 1..5 {
         peer.assert_counts("b.csv", create_table("Coot", row_count), [1, 0]);
     }
     Ok(())
@@ -797,4 +791,68 @@ fn stdin_with_a_new_source_asks_once_about_a_withheld_row_on_a_second_computer()
     peer.assert_question(&command, TABLE, "withheld 1 row (line 5)");
     peer.assert_counts(&format!("{command} --forget withheld-rows"), TABLE, [4, 0]);
     peer.assert_counts(&command, format!("{TABLE}Wren,2024-05-05,1,\n"), [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_short_key_identifies_no_withdrawn_row_of_an_edited_copy() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts(
+        "a.csv",
+        "occurrenceID,species\nA-16,Heron\nA-17,Eagle\n",
+        [2, 0],
+    );
+    peer.withdraw_species("Eagle");
+    peer.assert_question("b.csv", "occurrenceID,species\nA-17,Aquila\n", "withdrawn");
+}
+
+#[test]
+#[should_panic(expected = "withheld 1 row")]
+fn known_issue_row_number_of_a_private_row_causes_a_question_in_another_file() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "occurrenceID,species,sensitive\n1,Eagle,yes\n2,Heron,\n";
+    peer.assert_counts("a.csv --private-rows drop", table, [1, 0]);
+    peer.assert_counts("b.csv", "occurrenceID,species\n1,Fox\n", [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "not read")]
+fn known_issue_edit_of_the_table_of_another_dataset_causes_a_question() {
+    let mut peer = MemoryPeer::new().unwrap();
+    for count in [1, 2] {
+        let file = format!(
+            r#"{{"may":[{{"name":"Heron","n":{count}}}],"june":[{{"name":"Owl","n":{count}}}]}}"#
+        );
+        for table in ["may", "june"] {
+            peer.assert_counts(
+                &format!("a.json --table {table} --replace"),
+                &file,
+                [1, count - 1],
+            );
+        }
+    }
+}
+
+fn prepend_and_import_rows(peer: &mut MemoryPeer) {
+    peer.restore_key().unwrap();
+    let rows = String::from_iter((1..7).map(|day| format!("Tit,2024-06-0{day},1,\n")));
+    let table = TABLE.replace("Heron", &format!("{rows}Heron"));
+    peer.assert_question("a.csv --skip-equal-rows", table, "may have withheld");
+}
+
+#[test]
+fn file_that_has_grown_at_the_top_asks_about_withheld_rows_on_a_second_computer() {
+    prepend_and_import_rows(&mut create_peers().unwrap().swap_remove(0).1);
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_file_that_has_grown_at_the_top_publishes_a_withheld_row_beside_another_file() {
+    let (_, mut peer) = create_peers().unwrap().swap_remove(0);
+    peer.assert_counts(
+        "b.csv --dataset b",
+        "species,date,count\nFox,2023-01-01,7\n",
+        [1, 0],
+    );
+    prepend_and_import_rows(&mut peer);
 }

@@ -15,7 +15,7 @@ use tokio::task::block_in_place;
 
 use super::{CONCURRENT_READ_COUNT, Withdrawal, WithdrawalReport, WithdrawalRequest};
 use crate::comparison::{
-    AuthorRecords, FAILED_SEARCH_NOTE, RecordScope, RowIdentity, list_key_columns,
+    AuthorRecords, FAILED_SEARCH_NOTE, RecordScope, RowIdentity, StampVerdict, list_key_columns,
     may_lack_own_records, needs_network_search, select_writes,
 };
 use crate::datasets::{
@@ -43,6 +43,7 @@ struct TargetSearch<'a> {
     report: WithdrawalReport,
     /// The author of each record of the dataset that another key has signed.
     foreign_authors: Vec<PublicKey>,
+    verdict: StampVerdict,
 }
 
 fn create_refusal(message: impl Into<String>) -> Question {
@@ -95,8 +96,12 @@ pub async fn find_targets(
         targets: Vec::new(),
         report,
         foreign_authors: Vec::new(),
+        verdict: match tag {
+            Some(_) => records.verify_stamp(data_directory).await?,
+            None => StampVerdict::Confirmed,
+        },
     };
-    let has_failed_search = tag.is_some() && !records.verify_stamp(data_directory).await?;
+    let has_failed_search = search.verdict == StampVerdict::Unverified;
     search.search_own_records().await?;
     match tag {
         Some(_) => search.resolve_dataset_records().await?,
@@ -126,6 +131,11 @@ pub async fn find_targets(
 }
 
 impl TargetSearch<'_> {
+    fn needs_network_search(&self) -> Result<bool> {
+        Ok(self.verdict == StampVerdict::Refuted
+            || needs_network_search(&self.datasets.data_directory)?)
+    }
+
     /// `default_tag` is that of its row if the record log lacks it.
     fn create_target(&self, record: &Record, default_tag: u32) -> Target {
         let (target, members) = (record.id(), Members::from_payload(record.payload()));
@@ -240,7 +250,7 @@ impl TargetSearch<'_> {
         if !self.remaining_ids.is_empty()
             && (!adopted_ids.is_empty()
                 || may_lack_own_records(&status)
-                || needs_network_search(&self.datasets.data_directory)?)
+                || self.needs_network_search()?)
         {
             let add_page = |page| self.add_page(page);
             records.visit_pages(RecordScope::Network, add_page).await?;
@@ -277,7 +287,7 @@ impl TargetSearch<'_> {
     /// A restore of the data directory reverts the record log, and another computer has its own.
     async fn describe_recent_records(&self) -> Result<Option<String>> {
         let (datasets, name) = (self.datasets, self.request.dataset.as_deref());
-        let searches_network = needs_network_search(&datasets.data_directory)?;
+        let searches_network = self.needs_network_search()?;
         let has_unlogged_records = may_have_unlogged_records(&datasets.data_directory)?;
         let Some(dataset) = name
             .and_then(|name| datasets.find_dataset(name))
@@ -333,7 +343,7 @@ impl TargetSearch<'_> {
                 }
             }
         };
-        let scope = match needs_network_search(&self.datasets.data_directory)? {
+        let scope = match self.needs_network_search()? {
             true => RecordScope::Network,
             false => RecordScope::Local,
         };

@@ -36,7 +36,7 @@ use self::manifest::NewManifest;
 use self::output_files::read_from_start;
 pub(crate) use self::output_files::{rename_without_replacing, sync_parent_directory};
 use self::page_source::PageSource;
-use self::partial_file::PartialFile;
+use self::partial_file::{PartialFile, check_output_is_absent};
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
 pub use self::report::ExportReport;
 use self::resumed_output::{read_ids, read_records};
@@ -108,6 +108,8 @@ pub async fn export_to_file(
     query.check_paths(path)?;
     let network_id = fetch_network_id(client).await?;
     let mut manifest = NewManifest::start(query, &network_id)?;
+    // Opening the cursor can commit an interrupted update, which a refused run must not do.
+    check_output_is_absent(&std::path::absolute(path)?, query)?;
     let cursor_file = (query.cursor_path.as_ref())
         .map(|path| CursorFile::open(path, &query.selection))
         .transpose()?;

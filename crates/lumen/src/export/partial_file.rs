@@ -275,7 +275,10 @@ impl PartialFile {
     }
 }
 
-fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Result<()> {
+pub(super) fn check_output_is_absent(
+    output_path: &Path,
+    query: &ExportQuery,
+) -> anyhow::Result<()> {
     let remedy = match query.cursor_path {
         Some(_) => {
             "choose another --output. Keep the file, because --cursor exports no record twice"

@@ -103,6 +103,13 @@ fn only_dates_that_break_pyogrio_are_impossible() {
 }
 
 #[test]
+#[should_panic(expected = "pyogrio refuses the file")]
+fn known_issue_impossible_date_with_a_zone_name_is_not_quoted() {
+    let value = to_raw_value("2024-02-30 10:00 UTC").unwrap();
+    assert!(is_impossible_date(&value), "pyogrio refuses the file");
+}
+
+#[test]
 fn only_values_that_break_a_reader_become_text() {
     let nest = |depth| "[".repeat(depth) + &"]".repeat(depth);
     let portable = r#"1e99 -0.0 0e-999 18446744073709551615 "\ud83d\ude00\n" [1,{"a":null}] true"#;

@@ -159,6 +159,7 @@ async fn check_export_after_a_late_failure(keeps_output: bool) -> Result<()> {
     );
     let retraction = sign_retraction(&records[0], &create_author_key(1))?;
     save_records(cluster.get_client(0), &[retraction]).await?;
+    assert_failure(&mut build_export("1.jsonl"), 1, "exists");
     if !keeps_output {
         std::fs::remove_file(directory.path().join("1.jsonl"))?;
     }

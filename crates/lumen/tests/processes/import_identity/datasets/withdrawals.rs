@@ -412,12 +412,14 @@ async fn row_from_another_computer_is_noticed_despite_a_valid_stamp() -> Result<
         TABLE,
         &[&format!("{id} is not in the file")],
     );
-    lumen_import::renew_stamp(directory)?;
     assert_failure(
         &mut importer.build_command(0, "withdraw --dataset a"),
         1,
         &id,
     );
+    importer.run_command(0, "pause");
+    let mut command = importer.build_import("moths.csv", "taxon,trap\nNoctua,A\n");
+    assert_failure(&mut command, 4, "pending");
     Ok(())
 }
 
