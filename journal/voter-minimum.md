@@ -6,6 +6,7 @@ Voters shrink so that the machines that stay on keep a quorum. Each step also lo
 - With 2 servers and 6 laptops, the last 2 laptops kept their votes, so 6 of 8 machines saved nothing in the morning. The proposed fix was 3 voters.
 
 I expected to give up the second. But a quorum of 6 voters is 4, also after restarts, and a write needs 4 machines anyway. So 6 voters block no write that the online voters could save, and in the morning any 2 of the last 4 laptops suffice.
+The exception is an [author whose quota is too small](bugs/small-quota-is-no-fourth-voter.md) for the address.
 
 ## The candidates
 
@@ -44,9 +45,9 @@ A missing quorum ends by itself in the morning, while a recovery needs an operat
 | Question | Decision |
 |---|---|
 | 5 voters, if no sixth exists? | No. They survive no more than 4 do once one restarts, and then need 4 votes. |
-| Machines that never return | An offline voter is a reserve for a week, by the clock of a running holder. Otherwise a ring that has dwindled from 6 to 4 would have no spare vote for good. |
+| Machines that never return | An offline voter is a reserve for a week of a holder's running time, [across its restarts](bugs/retired-machines-keep-votes.md). Otherwise a ring that has dwindled from 6 to 4 would have no spare vote for good. |
 | Full voters | They stay while their quota covers the address and 4 others have room. Beyond its quota a voter must withdraw, or the network's capacity would fall by a third. |
-| `leave` and failed disks | No reserves: they have no vote to offer later. A stopping voter that asks for successors looked the same to its neighbors, so it now advertises a maximum length of 1 instead of 0. |
+| `leave` and failed disks | No reserves: they have no vote to offer later. A stopping voter that asks for successors looked the same to its neighbors, so it now advertises a maximum length of 1 instead of 0. A peer with a [stalled disk](bugs/stall-shrinks-voters.md) advertises 2. |
 | Replication 5 | The minimum stays 4, since an address may have only 5 holders. |
 | When does a shutdown wait for successors? | If the staying machines could be a quorum of the minimum. Counting to a fixed 4 peers made a founder wait in vain, and counting to 4 machines had lost quorums. |
 | Packet loss | Missed pings shrank 9 voters to 4 and back. They now stop at 6. |

@@ -7,7 +7,7 @@
 **Cause.** Only a failed append emptied the target range. A stall was only a status problem, and only that of an append.
 
 **Fix.** `DiskMonitor` also watches the loops that store `voters.state` and `slice.state`, each by itself, so that finished appends cannot hide a stalled file. Its one result is the status problem and the input of `DiskHealth`, which checks it every 2 s.
-3 consecutive faults empty the target range, and 15 advertise a `max_slice_length` of 0, so that neighbors grow. 10 checks without a fault restore both. Counting checks makes a pause of any length one check.
+3 consecutive faults empty the target range, and 15 advertise a `max_slice_length` of [2](stall-shrinks-voters.md), so that neighbors grow. 10 checks without a fault restore both. Counting checks makes a pause of any length one check.
 
 | Option | Why not |
 |---|---|

@@ -28,7 +28,7 @@ pub enum Fitness {
     Surplus,
     /// It has no room.
     Full,
-    /// It is leaving for good, or its disk has failed. Its departure needs 4 other holders anyway.
+    /// It is leaving for good, or its disk has failed or stalled. Its departure needs 4 other holders anyway.
     Leaving,
     /// It has been offline for a while.
     Offline,
@@ -137,7 +137,8 @@ fn limit_voter_count(mut ranked: Vec<&Candidate>, voter_count: usize) -> Vec<&Ca
     reserves.retain(|it| {
         it.is_reserve && (it.fitness != Fitness::Full || it.is_voter && admits_full_voters)
     });
-    let lasting_count = (voters.iter()).filter(|it| it.is_reserve || !it.is_departing());
+    let lasting_count = (voters.iter())
+        .filter(|it| it.is_reserve || !it.is_departing() && it.fitness != Fitness::Leaving);
     if lasting_count.count() + reserves.len() >= RESILIENT_VOTER_COUNT {
         reserves.truncate(RESILIENT_VOTER_COUNT.saturating_sub(voters.len()));
         voters.extend(reserves);

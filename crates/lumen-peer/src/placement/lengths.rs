@@ -27,6 +27,10 @@ const SLICE_QUOTA_FRACTION: f64 = 0.7;
 /// A maximum length is rounded down to this many significant bits, so that it is rarely advertised anew.
 const MAX_LENGTH_PRECISION_BITS: u32 = 5;
 
+/// The maximum length that a peer with a stalled disk advertises. Like the 0 of a leaving peer and the 1 of a
+/// stopping one, it has the neighbors grow.
+pub(crate) const STALLED_MAX_SLICE_LENGTH: u64 = 2;
+
 /// The chunk length of a slice of `length` addresses: a power of two that gives 8 to 16 chunks.
 pub fn compute_chunk_length(length: u64) -> u64 {
     1 << length.max(1).ilog2().saturating_sub(3)

@@ -15,7 +15,9 @@ pub use lengths::{
     compute_max_slice_length, compute_repair_length, compute_repair_threshold,
     compute_required_length, round_outward,
 };
-pub(crate) use lengths::{align_outward, compute_covering_length, measure_length_through};
+pub(crate) use lengths::{
+    STALLED_MAX_SLICE_LENGTH, align_outward, compute_covering_length, measure_length_through,
+};
 pub use sizer::{Sizer, SizingInput};
 pub use snapshot::NeighborhoodSnapshot;
 pub(crate) use snapshot::{compute_holder_rank, exceeds_quota, may_need_relief};

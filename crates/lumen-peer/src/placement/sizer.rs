@@ -76,7 +76,7 @@ pub struct Sizer {
     /// Whether the slice has grown by a step since this process started or joined.
     #[serde(skip)]
     pub(crate) has_grown: bool,
-    /// The holders that had a maximum length of 0 when the slice grew, each with the age at that time.
+    /// The holders that asked for successors when the slice grew, each with the age at that time.
     #[serde(skip)]
     replacement_ages: BTreeMap<PeerId, Duration>,
     /// The age at which each recent neighbor was last online.

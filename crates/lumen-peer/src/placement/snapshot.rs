@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
-use lumen_quorum::RESILIENT_VOTER_COUNT;
+use lumen_quorum::{MIN_VOTER_COUNT, RESILIENT_VOTER_COUNT};
 
-use super::lengths::URGENT_GRACE_PERIOD;
+use super::lengths::{STALLED_MAX_SLICE_LENGTH, URGENT_GRACE_PERIOD};
 use super::{
     HANDOFF_MACHINE_COUNT, MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor,
     compute_chunk_length, compute_grace_period, compute_repair_length, compute_repair_threshold,
@@ -57,6 +57,8 @@ pub struct NeighborhoodSnapshot<'a> {
     pub neighborhood: &'a Neighborhood,
     /// Whether the peer's link or processor is saturated.
     pub is_saturated: bool,
+    /// Whether an operator has just run `lumen recover`, and so declared the missing holders lost.
+    pub has_recent_recovery: bool,
     /// The present slice.
     pub slice: &'a Slice,
     /// The present length, before rounding.
@@ -164,8 +166,9 @@ impl NeighborhoodSnapshot<'_> {
             target_length = target_length.min(max_length + max_length / 4);
         }
         if target_length > length {
-            let replaced_peers = (self.iter_other_peers())
-                .filter(|peer| peer.max_slice_length == 0 && !peer.slice.range().is_empty());
+            let replaced_peers = (self.iter_other_peers()).filter(|peer| {
+                peer.max_slice_length <= STALLED_MAX_SLICE_LENGTH && !peer.slice.range().is_empty()
+            });
             sizer.record_replacements(replaced_peers.map(PeerRecord::peer_id));
         }
         SliceTarget {
@@ -231,6 +234,7 @@ impl NeighborhoodSnapshot<'_> {
         (sizer.shortages_with_quorum).set_ranges(elapsed, &select_with_quorum(marginal_ranges));
         let is_partition_possible = is_mass_loss || !ranges_without_quorum.is_empty();
         let min_shortage = match is_partition_possible {
+            _ if self.has_recent_recovery => Duration::ZERO,
             true => MIN_SHORTAGE_WITH_QUORUM,
             false => URGENT_GRACE_PERIOD,
         };
@@ -280,7 +284,9 @@ impl NeighborhoodSnapshot<'_> {
             .filter_map(|(part, count)| part.overlaps(repaired_range).then_some(*count))
             .fold(usize::MAX, usize::min);
         let is_partition_likely = sufficient_count.is_some_and(|count| min_machine_count >= count);
-        shortfall.grace_period = match is_settling {
+        // A recovery names only the remaining holders, so one more failure could end the new quorum.
+        let lacks_voters = self.has_recent_recovery && min_machine_count < MIN_VOTER_COUNT;
+        shortfall.grace_period = match is_settling && !lacks_voters {
             true => Duration::MAX,
             false => compute_grace_period(position, min_machine_count, is_partition_likely),
         };
@@ -669,6 +675,7 @@ mod tests {
                 replication: 12,
                 neighborhood: &create_neighborhood(neighbors),
                 is_saturated: false,
+                has_recent_recovery: false,
                 slice: &Slice::with_state(AddressRange::FULL, ChunkState::Complete),
                 length: RING_LENGTH,
                 stored_length: RING_LENGTH,
@@ -692,6 +699,7 @@ mod tests {
             replication: 12,
             neighborhood: &create_neighborhood((0..20).map(create_neighbor)),
             is_saturated: false,
+            has_recent_recovery: false,
             slice: &Slice::default(),
             length: 0,
             stored_length: 0,
@@ -720,6 +728,7 @@ mod tests {
                 replication: 12,
                 neighborhood: &create_neighborhood(neighbors),
                 is_saturated: false,
+                has_recent_recovery: false,
                 slice: &slice,
                 length: 1 << 20,
                 stored_length: 1 << 20,

@@ -4,6 +4,7 @@
 //! `recovery_requests`, `redelivery` and `last_holders` serve `lumen recover`.
 
 mod last_holders;
+mod offline_voters;
 mod planning;
 mod proposal;
 mod proposer;
@@ -36,7 +37,7 @@ use crate::voting::protocol::RecoveryStep;
 /// Coalesces bursts of changes.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a clean shutdown waits for its votes to be handed over, and the limit of that under
-/// saturation, or while a quorum depends on peers that are stopping. In a burst of changes, voters that
+/// saturation, for successors, or while a quorum depends on peers that are stopping. In a burst of changes, voters that
 /// stop together need 5 s to learn of each other.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -60,14 +61,14 @@ impl Reconfiguration {
     /// Asks to be replaced as a voter, and waits briefly wherever the others can do without it.
     pub async fn hand_over_votes(&self) {
         self.slice.set_stopping();
-        let awaits_change = || {
+        let update_handover = || {
             let view = self.services.voting.get_view();
             let ledger = self.services.voting.get_ledger();
             let handover = view.and_then(|view| self.planner.lock().find_handover(&view, &ledger));
             if handover == Some(Handover::Successors) {
                 self.slice.request_successors();
             }
-            handover.is_some()
+            handover
         };
         let margin = get_saturation_margin(&self.services);
         let deadline = Instant::now() + HANDOVER_TIMEOUT + 8 * margin;
@@ -82,7 +83,9 @@ impl Reconfiguration {
             if !(self.services.membership.get_neighborhood().neighbors).is_empty() {
                 sleep(PLANNING_INTERVAL + margin / 4).await;
             }
-            while awaits_change() && (Instant::now() < deadline || is_quorum_at_risk()) {
+            while update_handover().is_some_and(|handover| {
+                handover == Handover::Successors || Instant::now() < deadline || is_quorum_at_risk()
+            }) {
                 sleep(PLANNING_INTERVAL / 4).await;
             }
         };

@@ -17,15 +17,12 @@ use tokio::time::Instant;
 
 use crate::Environment;
 use crate::membership::PeerRecord;
-use crate::placement::{compute_holder_rank, exceeds_quota};
+use crate::placement::{STALLED_MAX_SLICE_LENGTH, compute_holder_rank, exceeds_quota};
 use crate::voting::VoterView;
 
 /// How long an offline voter without a successor stays. One with a successor is replaced at once,
 /// because its return would take a proposal too.
 const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// How long an offline voter can be a reserve. Machines that are gone for good would otherwise leave
-/// the 4 remaining voters of a small ring without a spare vote.
-const MAX_RESERVE_DURATION: Duration = Duration::from_hours(7 * 24);
 /// The delay while a full configuration lacks only one vote. The failures of one event then share a
 /// change, which follows membership's traffic for them.
 const SINGLE_FAILURE_DELAY: Duration = Duration::from_secs(10);
@@ -116,7 +113,7 @@ struct RangeClasses {
 pub(super) enum Handover {
     /// A due change that omits it, or that needs its vote to restore a quorum.
     Change,
-    /// New holders, because too few of the present ones stay for a quorum.
+    /// New holders, because too few of the present ones stay for a quorum with a spare vote.
     Successors,
 }
 
@@ -127,6 +124,8 @@ pub(super) struct Planner {
     /// Whether the network's replication gives an address [`RESILIENT_VOTER_COUNT`] holders.
     keeps_reserves: bool,
     offline_times: BTreeMap<PeerId, Instant>,
+    /// The voters that have been offline for too long to be reserves.
+    pub expired_reserve_ids: BTreeSet<PeerId>,
     exclusion_times: BTreeMap<PeerId, Instant>,
     needs: RingMap<Need>,
     next_full_plan_at: Instant,
@@ -149,6 +148,7 @@ impl Planner {
             keeps_reserves: usize::from(replication) >= RESILIENT_VOTER_COUNT,
             delay_factor: environment.with_rng(|rng| rng.random_range(1.0..1.5)),
             offline_times: BTreeMap::new(),
+            expired_reserve_ids: BTreeSet::new(),
             exclusion_times: BTreeMap::new(),
             needs: RingMap::default(),
             next_full_plan_at: Instant::now(),
@@ -156,6 +156,13 @@ impl Planner {
             watched_histories: HistoryMap::default(),
             is_resigning: false,
         }
+    }
+
+    /// The voters that have been offline for at least `min_duration` of this process.
+    pub fn list_offline_ids(&self, min_duration: Duration) -> Vec<PeerId> {
+        (self.offline_times.iter())
+            .filter_map(|(peer_id, time)| (time.elapsed() >= min_duration).then_some(*peer_id))
+            .collect()
     }
 
     /// Reports that `peer_id` has not answered a probe.
@@ -332,12 +339,19 @@ impl Planner {
         let changes = self.list_changes(view, ledger, &ledger.list_named_ranges());
         let is_staying = |id| (view.records.get(&id)).is_some_and(|it| !it.target_range.is_empty());
         let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
-        let staying_machine_ids = BTreeSet::from_iter(staying_peers.map(|it| &it.machine_id));
         let find_handover = |change: &VoterChange| {
+            let address = change.range.start();
+            let possible_holders = staying_peers.clone().filter(|peer| {
+                let (is_beyond_quota, _) =
+                    compute_holder_rank(peer.position(), peer.max_slice_length, address);
+                !is_beyond_quota || peer.slice.range().contains(address)
+            });
+            let staying_machine_ids =
+                BTreeSet::from_iter(possible_holders.map(|it| &it.machine_id));
             let next_ids = change.voters.iter().map(|it| it.0);
             let is_at_risk = view.is_quorum_at_risk(&change.history);
-            let restores_quorum = change.delay.is_some()
-                && 2 * next_ids.clone().filter(|id| is_staying(*id)).count() > next_ids.len();
+            let staying_count = next_ids.clone().filter(|id| is_staying(*id)).count();
+            let restores_quorum = change.delay.is_some() && 2 * staying_count > next_ids.len();
             // The founder's successors are at least 2.
             let min_voter_count = match next_ids.len() {
                 RESILIENT_VOTER_COUNT.. if self.keeps_reserves => RESILIENT_VOTER_COUNT,
@@ -347,6 +361,14 @@ impl Planner {
                 return Some(Handover::Successors);
             }
             let is_omitted = next_ids.clone().all(|id| id != ledger.peer_id());
+            // A reserve that exits now would leave no spare vote, although a further machine can take over.
+            if !is_omitted
+                && min_voter_count == RESILIENT_VOTER_COUNT
+                && staying_count == next_ids.len() / 2 + 1
+                && staying_machine_ids.len() > staying_count
+            {
+                return Some(Handover::Successors);
+            }
             (is_at_risk && restores_quorum || is_omitted).then_some(Handover::Change)
         };
         let changes = changes
@@ -368,6 +390,7 @@ impl Planner {
         self.offline_times = (voter_ids.filter(|id| !view.records.contains_key(id)))
             .map(|id| (id, *self.offline_times.get(&id).unwrap_or(&now)))
             .collect();
+        (self.expired_reserve_ids).retain(|id| self.offline_times.contains_key(id));
         (self.exclusion_times).retain(|_, time| now < *time + EXCLUSION_DURATION);
         (self.offline_times.values())
             .map(|time| *time + OFFLINE_GRACE_PERIOD)
@@ -489,8 +512,7 @@ impl Planner {
                         _ => Fitness::Stopping,
                     },
                     is_reserve: self.keeps_reserves
-                        && (self.offline_times.get(&voter.peer_id))
-                            .is_none_or(|time| time.elapsed() < MAX_RESERVE_DURATION),
+                        && !self.expired_reserve_ids.contains(&voter.peer_id),
                     started_at: Timestamp::MAX,
                     is_public: false,
                     holder_rank: Default::default(),
@@ -571,7 +593,9 @@ impl Planner {
         let peer_id = record.peer_id();
         let is_complete = record.slice.get_state_at(address) == Some(ChunkState::Complete)
             && !self.is_silent(view, peer_id);
-        let fitness = if is_leaving(record) {
+        let has_stalled_disk =
+            record.target_range.is_empty() && record.max_slice_length == STALLED_MAX_SLICE_LENGTH;
+        let fitness = if is_leaving(record) || has_stalled_disk {
             Fitness::Leaving
         } else if record.is_full() {
             Fitness::Full

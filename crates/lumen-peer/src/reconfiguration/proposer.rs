@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::planning::Planner;
-use super::{PLANNING_INTERVAL, Reconfiguration, voter_checks};
+use super::{PLANNING_INTERVAL, Reconfiguration, offline_voters, voter_checks};
 use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
 use crate::services::Services;
@@ -45,6 +45,7 @@ impl Reconfiguration {
         let executor = reconfiguration.services.executor();
         executor.spawn_detached(run_proposer_loop(reconfiguration.clone()));
         executor.spawn_detached(voter_checks::run_check_loop(reconfiguration.clone()));
+        executor.spawn_detached(offline_voters::run_counting_loop(reconfiguration.clone()));
         reconfiguration
     }
 }

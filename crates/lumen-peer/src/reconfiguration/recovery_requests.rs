@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
-use lumen_core::{AddressRange, PeerId};
+use lumen_core::{AddressRange, ChunkState, PeerId};
 use lumen_quorum::{Rule, Tally};
 use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,8 +34,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(60);
 /// The further wait for the holders that are no voters. It covers one probe of their lineages.
 const HOLDER_SETTLING_TIMEOUT: Duration = Duration::from_secs(6);
-/// The further wait for enough voters, which full disks can prevent.
+/// The further wait for enough voters, which full disks can prevent. It restarts while a peer is `syncing`.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(20);
+/// The bound on that wait with its restarts.
+const MAX_GROWTH_DURATION: Duration = Duration::from_mins(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if its step is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
@@ -229,19 +231,25 @@ impl Reconfiguration {
         };
         (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::HoldersChanged)?;
         let _ = timeout(HOLDER_SETTLING_TIMEOUT, self.wait_for_holders(*range)).await;
-        let _ = timeout(GROWTH_TIMEOUT, self.wait_for_voters(*range)).await;
+        let _ = timeout(MAX_GROWTH_DURATION, self.wait_for_voters(*range)).await;
         Ok(())
     }
 
     /// Waits until `range` survives the loss of a voter, or each machine with room votes there. A recovery
-    /// names only the remaining holders, which can be one.
+    /// names only the remaining holders, which can be one. Also returns after [`GROWTH_TIMEOUT`] without a catch-up.
     async fn wait_for_voters(&self, range: AddressRange) {
         let (membership, voting) = (&self.services.membership, &self.services.voting);
-        loop {
+        let mut deadline = Instant::now() + GROWTH_TIMEOUT;
+        while Instant::now() < deadline {
             let (neighborhood, own_record) =
                 (membership.get_neighborhood(), membership.get_own_record());
             let peers = neighborhood.neighbors.iter().chain([&own_record]);
-            let machine_count = count_required_machines(peers.filter(|it| can_store_slice(it)));
+            let peers = peers.filter(|peer| can_store_slice(peer));
+            let mut chunks = peers.clone().flat_map(|peer| peer.slice.chunks());
+            if chunks.any(|chunk| chunk.state == ChunkState::Syncing) {
+                deadline = Instant::now() + GROWTH_TIMEOUT;
+            }
+            let machine_count = count_required_machines(peers);
             let histories = voting.get_ledger().histories().clip_to_ranges(&[range]);
             if (histories.iter().flat_map(|it| it.1.iter_configurations()))
                 .all(|it| it.voters().len() >= machine_count)

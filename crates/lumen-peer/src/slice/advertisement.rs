@@ -12,6 +12,7 @@ use super::SliceManager;
 use super::disk_health::DiskDuties;
 use super::manager::SliceState;
 use super::resizing::UPDATE_INTERVAL;
+use crate::placement::STALLED_MAX_SLICE_LENGTH;
 
 /// Whether `current` keeps the range and the lowest state of `advertised`, and returns nothing to `Syncing`.
 /// Neighbors can learn of that late, because every round and handoff reports the current states.
@@ -42,7 +43,9 @@ impl SliceManager {
             false => state.target_range,
         };
         let max_slice_length = match disk_duties {
-            DiskDuties::None => 0,
+            DiskDuties::None if state.has_disk_failed => 0,
+            // Placement replaces this holder too, but its votes are valid, so it can stay a reserve.
+            DiskDuties::None => state.max_slice_length.min(STALLED_MAX_SLICE_LENGTH),
             _ => state.max_slice_length,
         };
         (self.services.membership).advertise_slice(slice, max_slice_length);

@@ -27,7 +27,7 @@ pub(super) enum DiskDuties {
     All,
     /// Its target range is empty.
     HolderOnly,
-    /// It also advertises a `max_slice_length` of 0.
+    /// It also advertises a `max_slice_length` that asks for successors.
     None,
 }
 

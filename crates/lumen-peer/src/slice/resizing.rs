@@ -337,6 +337,7 @@ fn resize_slice(
         replication: slice.services.membership.replication(),
         neighborhood,
         is_saturated: slice.services.network.is_saturated(),
+        has_recent_recovery: slice.services.voting.has_recent_recovery(),
         slice: &state.table.build_slice(),
         length: sizing.length,
         stored_length: sizing.stored_length,

@@ -16,6 +16,8 @@ use crate::Environment;
 
 const STATE_FILE: &str = "recoveries";
 const FORMAT_VERSION: u16 = 1;
+/// How long after its start a recovery counts as recent. This covers its retries.
+const RECENT_RECOVERY_SECONDS: u64 = 300;
 
 /// The content of `recoveries.state`, in seconds of network time. 0 stands for no recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +46,19 @@ impl Voting {
 
     /// The time of a new recovery, which is later than all known ones.
     pub fn create_recovery_time(&self) -> u64 {
-        let seconds = self.membership.get_network_time().0 / 1_000_000;
         let earliest_time = self.get_recovery_times().latest.saturating_add(1);
-        earliest_time.max(seconds.try_into().unwrap_or(0))
+        earliest_time.max(self.get_network_seconds())
+    }
+
+    /// Whether the latest recovery is within [`RECENT_RECOVERY_SECONDS`] of the network time.
+    pub fn has_recent_recovery(&self) -> bool {
+        let latest = self.get_recovery_times().latest;
+        latest > 0 && latest.abs_diff(self.get_network_seconds()) < RECENT_RECOVERY_SECONDS
+    }
+
+    fn get_network_seconds(&self) -> u64 {
+        let seconds = self.membership.get_network_time().0 / 1_000_000;
+        seconds.try_into().unwrap_or(0)
     }
 
     pub fn record_recovery(&self, time: u64) {

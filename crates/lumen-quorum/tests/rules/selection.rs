@@ -202,3 +202,13 @@ fn any_choice_has_distinct_machines_and_a_valid_size() {
         assert_eq!(choose_indices(&candidates), expected_indices);
     }
 }
+
+/// A leaving voter without records resigns from the result, which would leave 3 online voters of 5.
+#[test]
+fn leaving_voter_does_not_complete_the_six_voters() {
+    let mut candidates = create_candidates(&[Ready, Ready, Ready, Leaving, Offline, Offline], &[]);
+    for candidate in &mut candidates {
+        candidate.is_reserve = candidate.fitness != Leaving;
+    }
+    assert_eq!(choose_indices(&candidates), [0, 1, 2, 3]);
+}

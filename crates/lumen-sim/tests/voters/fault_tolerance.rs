@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::AddressRange;
+use lumen_peer::reads::ReadError;
 use lumen_sim::{Direction, HostKind, SimulatedPeer, Simulation, run_simulation};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     SETTLING_DURATION, assert_exact_reads, assert_majorities_online, assert_settled, get_histories,
-    iter_seeds, list_voters, start_ring,
+    iter_seeds, list_voters, read_record, start_ring,
 };
 
 async fn has_all_quorums(peer: &SimulatedPeer) -> bool {
@@ -141,6 +142,21 @@ fn voters_that_stay_offline_for_a_week_are_dropped() {
         assert_settled(&simulation, 4);
         peers[3].kill();
         assert_exact_reads(&simulation, &peers[0], &records).await;
+    });
+}
+
+#[test]
+fn offline_voters_are_dropped_after_a_week_in_which_all_holders_restart() {
+    run_simulation(50, async |simulation| {
+        start_ring(&simulation, 6).await;
+        let peers = simulation.get_peers();
+        peers[4..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_hours(4 * 24)).await;
+        join_all(peers[..4].iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_hours(3 * 24 - 2)).await;
+        assert_eq!(count_fewest_voters(&simulation), 6);
+        sleep(Duration::from_hours(4)).await;
+        assert_settled(&simulation, 4);
     });
 }
 
@@ -335,6 +351,155 @@ fn known_issue_shutdown_does_not_wait_for_slow_successors() {
         assert!(
             has_all_quorums(&peers[0]).await,
             "the successors were too slow"
+        );
+    });
+}
+
+#[test]
+fn two_of_seven_machines_can_be_lost_after_three_disks_have_stalled() {
+    for stall_seconds in [25, 90] {
+        run_simulation(41, async |simulation| {
+            start_ring(&simulation, 7).await;
+            let peers = simulation.get_peers();
+            let set_disk_latency = |latency| {
+                (peers[..3].iter()).for_each(|peer| peer.process().set_disk_latency(latency));
+            };
+            let stall_duration = Duration::from_secs(stall_seconds);
+            set_disk_latency(stall_duration);
+            let records = simulation.create_records(16, 100);
+            tokio::join!(biased; peers[3].save_records(&records), sleep(stall_duration));
+            set_disk_latency(Duration::from_millis(2));
+            assert_eq!(count_fewest_voters(&simulation), 6, "{stall_duration:?}");
+            sleep(Duration::from_secs(12)).await;
+            peers[5..].iter().for_each(SimulatedPeer::kill);
+            sleep(2 * SETTLING_DURATION).await;
+            assert_exact_reads(&simulation, &peers[3], &records).await;
+        });
+    }
+}
+
+#[test]
+fn one_machine_can_be_lost_right_after_the_recovery_from_a_mass_loss() {
+    for seed in iter_seeds() {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5);
+            start_ring(&simulation, 20).await;
+            let mut peers = simulation.get_peers();
+            peers.sort_by_key(|peer| peer.peer_id().position());
+            peers.drain(..13).for_each(|peer| peer.kill());
+            sleep(Duration::from_secs(22)).await;
+            peers[0].force_recovery().await;
+            let voter_count = count_fewest_voters(&simulation);
+            assert!(voter_count >= 4, "seed {seed}: {voter_count} voters");
+            // The last peer before the gap was its only holder.
+            peers.pop().unwrap().kill();
+            sleep(SETTLING_DURATION).await;
+            assert!(has_all_quorums(&peers[0]).await, "seed {seed}");
+        });
+    }
+}
+
+/// Starts 6 machines with room and one with a small quota, and shuts down 3 of the 6.
+/// Returns a staying peer and the duration of the last shutdown.
+async fn shut_down_beside_small_quota(simulation: &Simulation) -> (SimulatedPeer, Duration) {
+    let peers = simulation.add_peers(6).await;
+    (peers[0].save_records(&simulation.create_records(400, 10_000))).await;
+    (simulation.add_configured_peers(1, |config| config.store.quota_bytes = 2_000_000)).await;
+    sleep(SETTLING_DURATION).await;
+    let mut shutdown_duration = Duration::ZERO;
+    for peer in &peers[3..] {
+        let started_at = Instant::now();
+        peer.shut_down().await;
+        shutdown_duration = started_at.elapsed();
+        sleep(Duration::from_secs(10)).await;
+    }
+    (peers[0].clone(), shutdown_duration)
+}
+
+#[test]
+fn shutdown_does_not_wait_for_a_successor_whose_quota_is_too_small() {
+    run_simulation(48, async |simulation| {
+        let (_, duration) = shut_down_beside_small_quota(&simulation).await;
+        assert!(duration < Duration::from_secs(10), "{duration:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "3 staying holders are no quorum")]
+fn known_issue_fourth_staying_machine_with_a_small_quota_gives_no_quorum() {
+    run_simulation(48, async |simulation| {
+        let (peer, _) = shut_down_beside_small_quota(&simulation).await;
+        sleep(SETTLING_DURATION).await;
+        assert!(
+            has_all_quorums(&peer).await,
+            "3 staying holders are no quorum"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the retired machines have kept their votes")]
+fn known_issue_machines_retired_without_leave_use_up_the_spare_votes() {
+    run_simulation(49, async |simulation| {
+        start_ring(&simulation, 6).await;
+        let peers = simulation.get_peers();
+        for peer in &peers[4..] {
+            peer.shut_down().await;
+            sleep(SETTLING_DURATION).await;
+        }
+        peers[3].kill();
+        simulation
+            .create_peer(simulation.allocate_machine())
+            .start()
+            .await;
+        sleep(SETTLING_DURATION).await;
+        assert!(
+            has_all_quorums(&peers[0]).await,
+            "the retired machines have kept their votes"
+        );
+    });
+}
+
+#[test]
+fn second_shutdown_among_six_holders_leaves_a_spare_vote() {
+    for seed in iter_seeds() {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(6);
+            start_ring(&simulation, 24).await;
+            let addresses = (0..256).map(|index| index << 24);
+            let address = addresses.min_by_key(|it| list_voters(&simulation, *it).len());
+            let mut holders = simulation.get_peers();
+            holders.retain(|peer| peer.peer().get_status().slice.contains(address.unwrap()));
+            holders.sort_by_key(|peer| address.unwrap().wrapping_sub(peer.peer_id().position()));
+            for peer in holders[4..].iter().rev() {
+                peer.shut_down().await;
+                sleep(Duration::from_secs(3)).await;
+            }
+            holders[3].kill();
+            sleep(SETTLING_DURATION).await;
+            assert!(has_all_quorums(&holders[0]).await, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the status lists no range without a quorum")]
+fn known_issue_founder_that_restarts_alone_reports_no_missing_quorum() {
+    run_simulation(51, async |simulation| {
+        let peers = simulation.add_peers(2).await;
+        sleep(SETTLING_DURATION).await;
+        peers.iter().for_each(SimulatedPeer::kill);
+        peers[0].start().await;
+        sleep(SETTLING_DURATION / 2).await;
+        let result = read_record(&peers[0], &simulation.create_records(1, 10)[0]).await;
+        assert!(
+            result == Err(ReadError::NotFound)
+                || !peers[0]
+                    .peer()
+                    .get_status()
+                    .ranges_without_quorum
+                    .is_empty(),
+            "the status lists no range without a quorum"
         );
     });
 }
