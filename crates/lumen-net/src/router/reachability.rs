@@ -229,7 +229,10 @@ impl AddressMeasurement {
             return true;
         };
         let is_confirmed = match latest_observer == observer {
-            true if latest.ip() == current.ip() => latest != report,
+            // A NAT that has passed the check shows all observers one port.
+            true if latest.ip() == current.ip() => {
+                latest != report || (self.is_public == Some(true) && self.is_translated(current))
+            }
             true => {
                 latest.ip() == report.ip()
                     && (self.contradicted_since)
