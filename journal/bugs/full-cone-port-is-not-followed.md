@@ -9,7 +9,7 @@
 **Fix.** That holds only once a dial-back has arrived at the listen port while the observers reported another. It costs a forwarded server one more check if its first observer had contacted it.
 
 **An older cause** still failed 1 of 4 runs after that. A new port needed the reports of two observers in a row, because a symmetric NAT shows each another one, but the same observer can be asked every time.
-A peer that has passed the check is behind no such NAT, so two reports of one observer now suffice for it.
+A peer that has passed the check is behind no such NAT, so two reports of one observer now suffice for it. Only the tester's script shows that part: the test below passed without it, also with one server.
 
 **Test.** `test_peer_behind_a_full_cone_nat_follows_its_new_outside_port`.
 

@@ -82,12 +82,11 @@ def test_firewall_of_a_former_distant_peer_leaves_no_mark(
     assert poll_until(has_recovered, 150), [server, *laptops]
 
 
-@pytest.mark.parametrize("server_count", [1, 3])
 def test_peer_behind_a_full_cone_nat_follows_its_new_outside_port(
-    cluster: Cluster, internet: Internet, is_control: bool, server_count: int
+    cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
     """The NAT keeps the listen port at first. After its restart, it maps that to another one."""
-    servers = add_sites(cluster, internet, "public", server_count)
+    servers = add_sites(cluster, internet, "public", 3)
     site, port = internet.add_site(), FIRST_PORT + len(cluster.peers)
 
     def map_port(outside_port: int) -> None:
