@@ -29,5 +29,6 @@ With the marker, each import reads all own records.
 **Tests.** `row_from_another_computer_is_noticed_despite_a_valid_stamp`, `row_from_another_computer_is_noticed_after_a_backup_has_made_it_an_own_record`, `own_record_that_an_outdated_log_lacks_is_noticed_after_the_stamp_is_renewed`, and `own_withdrawals_leave_the_stamp_valid` against needless searches.
 
 **Regressions,** found by the import tester, a model, on real processes. At first a result invalidated the stamp, so one record from a second computer ended every offline import on the first. The stamp now stays, and a later import without removals does not search, as before; the first test above covers it.
+That helps only if the record is outside the peer's slice. A peer that receives it invalidates the stamp itself, as it did before, so the tester's 4 peers still refuse: `known_issue_record_from_another_computer_ends_offline_imports`.
 
 Two stay open, because the missed records were worse. After a copy of the data directory, the marker stays for good, and each `lumen put` with a dataset's columns counts as foreign: `known_issue_own_record_stops_a_withdrawal_after_the_data_directory_is_copied`. And the listing takes 20 s to fail just after the network is lost, also in a dry run; that has no test.

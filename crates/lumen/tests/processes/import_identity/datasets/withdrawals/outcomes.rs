@@ -409,3 +409,23 @@ async fn replacement_keeps_a_record_whose_row_is_pending_under_another_key() -> 
     importer.assert_species(&["Egret", "Heron"]);
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "cannot all be listed")]
+async fn known_issue_record_from_another_computer_ends_offline_imports() {
+    let mut importer = Importer::start().await.unwrap();
+    importer.cluster.copy_author_key(0, 4).await.unwrap();
+    importer.cluster.wait_until_complete(TIMEOUT).await.unwrap();
+    let client = importer.cluster.get_client(4);
+    client
+        .write_payload("hello", None, Default::default())
+        .await
+        .unwrap();
+    let directory = importer.cluster.get_data_directory(0);
+    let is_noticed = || async { Ok((!lumen_import::is_stamp_valid(directory)).then_some(())) };
+    lumen::cluster::poll_until("peer 0 to receive the record", TIMEOUT, is_noticed)
+        .await
+        .unwrap();
+    importer.run_command(0, "pause");
+    assert_failure(&mut importer.build_import("a.csv", TABLE), 4, "pending");
+}
