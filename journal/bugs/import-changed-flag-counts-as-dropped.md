@@ -15,3 +15,5 @@ That deletes the rule that half of the rows must equal another source's.
 **What remains.** With other values and a short key or none, a record is no different from another observation. A note for each equal row number would appear for nearly every private row.
 
 **Tests.** `private_row_that_another_file_or_source_has_published_is_dropped_only_after_its_withdrawal`, `public_row_whose_flag_changes_in_another_file_is_not_reported_as_dropped` and `edited_private_row_with_a_public_serial_number_is_not_reported_as_dropped`.
+
+**Open.** The import tester, a model, found that a row also counts as dropped if another file has published it with a column more or less, because the digest covers all cells: `known_issue_private_row_that_is_public_with_another_column_is_reported_as_dropped`.

@@ -19,3 +19,11 @@ It stays due until an import has a new row that neither corrects nor copies a re
 
 **A file that has grown at the top,** found by the import tester, a model, on real processes. With more new rows above the published ones than published ones, it counted as another file, and its skipped row was published without a question.
 It now also counts as a version if it has every unlogged record with its columns: `file_that_has_grown_at_the_top_asks_about_withheld_rows_on_a_second_computer`. Beside another file with those columns, it stays open: `known_issue_file_that_has_grown_at_the_top_publishes_a_withheld_row_beside_another_file`.
+
+**Three more leaks are open,** from the same tester. No fix was tried.
+
+| Case | Cause | Test |
+|---|---|---|
+| Another source, after the file has doubled | A copy needs over half of the file's rows | `known_issue_doubled_file_with_a_new_source_publishes_a_withheld_row` |
+| The withheld row takes the position of a similar one | A guessed successor is exempt from the question | `known_issue_withheld_row_that_looks_like_a_correction_is_published` |
+| An older copy, and then new rows at the top | One unlogged row silences the question that is due | None. It was not repeated after the fix above, which may cover it. |

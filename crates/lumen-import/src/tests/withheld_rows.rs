@@ -856,3 +856,42 @@ fn known_issue_file_that_has_grown_at_the_top_publishes_a_withheld_row_beside_an
     );
     prepend_and_import_rows(&mut peer);
 }
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_doubled_file_with_a_new_source_publishes_a_withheld_row() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("a.csv --source day1 --skip-lines 5", TABLE, [3, 0]);
+    peer.restore_key().unwrap();
+    let rows = String::from_iter((1..7).map(|day| format!("Tit,2024-06-0{day},1,\n")));
+    peer.assert_question("a.csv --source day2", format!("{TABLE}{rows}"), "withheld");
+}
+
+#[test]
+#[should_panic(expected = "is_complete: true")]
+fn known_issue_withheld_row_that_looks_like_a_correction_is_published() {
+    let mut peer = MemoryPeer::new().unwrap();
+    let table = "species,date,site\nHeron,2024-05-01,Pond\nCoot,2024-05-02,Lake\n";
+    peer.assert_counts(
+        "a.csv --skip-lines 4",
+        format!("{table}Eagle,2024-05-02,Lake\n"),
+        [2, 0],
+    );
+    peer.restore_key().unwrap();
+    peer.assert_counts("a.csv --skip-equal-rows", table, [0, 0]);
+    peer.assert_question(
+        "a.csv --replace",
+        table.replace("Coot", "Eagle"),
+        "withheld",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the row is public")]
+fn known_issue_private_row_that_is_public_with_another_column_is_reported_as_dropped() {
+    let mut peer = MemoryPeer::new().unwrap();
+    peer.assert_counts("a.csv", "species,count,site\nEagle,1,Pond\n", [1, 0]);
+    let table = "species,count,sensitive\nEagle,1,yes\nCoot,2,\n";
+    let notes = peer.assert_counts("b.csv --dataset b --private-rows drop", table, [1, 0]);
+    assert!(!notes.contains("Dropped: 1"), "the row is public");
+}
