@@ -9,4 +9,4 @@
 
 **Cost.** Two fsyncs at a first start.
 
-**Not changed.** A lasting fsync error in the newest log file still fails all appends, because no new file may start before the failed commit is durably cut off. The peer reports the failure and is replaced.
+**Open,** without a test. A lasting fsync error in the newest log file still fails all appends, because no new file may start before the failed commit is durably cut off. The peer reports the failure and is replaced.

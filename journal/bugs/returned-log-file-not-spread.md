@@ -10,6 +10,6 @@
 
 **Cost.** In those ranges, one more round with a quorum per start. It was not measured.
 
-**What remains,** by reading. Records that become readable again while the peer runs are not spread before gossip finds them.
+**What remains.** [The rule keeps an author with full voters `partial`](spread-at-every-start-needs-room.md). [Records that return while the peer runs](readable-records-not-spread.md) have their own rule.
 
 **Test.** `log_file_that_returns_after_a_recovery_is_spread_before_its_peer_is_complete`.

@@ -7,7 +7,7 @@
 **Cause.** Only the lost frames had the IDs. A voter that cannot name its loss may have lost any record, so it gives up all votes, and it gets new ones only from a quorum.
 
 **Fix.** Each commit appends the offsets and IDs of its records to `tail.ids`, and a snapshot removes the entries that it covers. Replay looks a gap up there. The voter then lacks a vote only at those addresses, until the records return.
-An entry is written after its commit is durable, and a start durably removes those beyond the end of the log. So an entry can be missing, but not false, and the file needs no fsync per commit.
+An entry is written after its commit is durable, and a start durably removes those beyond the end of the log. So an entry can be missing, but not false unless [an earlier release has written the log](stale-tail-ids.md), and the file needs no fsync per commit.
 
 | Option | Why not |
 |---|---|

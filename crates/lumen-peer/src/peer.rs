@@ -181,6 +181,9 @@ impl Peer {
             slice.found_network().await?;
             write_parameters().await?;
         }
+        if let Err(error) = services.voting.persist_replay_damage().await {
+            tracing::warn!(%error, "the damage that the start has found was not stored");
+        }
         let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
         let reads = Arc::new(reads::Reads::new(
             services.clone(),

@@ -33,6 +33,7 @@ const FILE_NUMBER_VERSION: u16 = 1;
 
 pub(crate) async fn run_maintenance_loop(slice: Arc<SliceManager>) {
     let (services, mut is_failing) = (&slice.services, false);
+    let mut restored_count = 0;
     loop {
         sleep_until(get_next_tick(Instant::now() + TICK, MAINTENANCE_INTERVAL)).await;
         if !services.store.try_skip_maintenance() {
@@ -41,6 +42,10 @@ pub(crate) async fn run_maintenance_loop(slice: Arc<SliceManager>) {
                 tracing::warn!(%error, "store maintenance failed");
             }
             is_failing = result.is_err();
+            let current_count = services.store.get_restored_record_count();
+            if std::mem::replace(&mut restored_count, current_count) < current_count {
+                (services.voting).update_state(|state| state.require_spread_after_recoveries());
+            }
         }
         slice.apply_store_damage();
         (services.membership).set_allowance(get_allowance_bytes(&services.store));

@@ -106,6 +106,15 @@ impl Ledger {
         self.unspread_ranges = merge_ranges(self.unspread_ranges.iter().copied().chain([range]));
     }
 
+    /// Requires a spread wherever a recovery may have abandoned records that the store has regained.
+    pub fn require_spread_after_recoveries(&mut self) {
+        for (range, history) in self.histories.clone().iter() {
+            if history.branches().keys().any(|it| it.is_recovery()) {
+                self.require_spread(range);
+            }
+        }
+    }
+
     /// No own record with a later timestamp has had the store's vote.
     pub fn timestamp_bound(&self) -> Timestamp {
         self.timestamp_bound

@@ -156,6 +156,11 @@ impl VoterState {
         self.ledger.set_dormant(range, lineage, is_dormant);
     }
 
+    /// See [`Ledger::require_spread_after_recoveries`].
+    pub fn require_spread_after_recoveries(&mut self) {
+        self.ledger.require_spread_after_recoveries();
+    }
+
     /// Reports that the voters of `tally` have the store's records where it is decided. That counts for
     /// [`Ledger::unspread_ranges`] only where its histories had every active lineage.
     pub fn finish_spread(&mut self, tally: &Tally) {

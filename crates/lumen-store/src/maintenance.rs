@@ -89,8 +89,7 @@ impl Store {
             self.probe_disk()?;
         }
         let retry_result = self.retry_reads();
-        let flag_result =
-            self.retry_with_reserve(|| self.writer.lock().sync_damage_flag(&self.catalog));
+        let flag_result = self.sync_damage_flag();
         if state.call_count.is_multiple_of(MEASUREMENT_INTERVAL_CALLS) {
             self.other_file_bytes.store(
                 measure_other_files(&*self.log_files.file_system)?,
@@ -117,6 +116,11 @@ impl Store {
         }
         retry_result?;
         (compaction_result.and(flag_result)).and(removal_result.and(erasure_result))
+    }
+
+    /// Blocks. Makes the effect of [`Self::acknowledge_damage`] durable, as [`Self::run_maintenance`] does.
+    pub fn sync_damage_flag(&self) -> Result<(), StoreError> {
+        self.retry_with_reserve(|| self.writer.lock().sync_damage_flag(&self.catalog))
     }
 
     /// Replaces a call of [`Self::run_maintenance`] that would do no I/O, and returns whether it has.

@@ -3,18 +3,20 @@
 //! A failed read changes no entry. A record that is still unreadable later leaves the index, so that
 //! the peer fetches it again. Its file is kept until the record is readable or stored again.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
 use bytes::BytesMut;
+use lumen_core::{IdPrefix, Record};
 
 use crate::catalog::{FileState, create_index_entry};
-use crate::frame::LogFrame;
+use crate::frame::{LogEntry, LogFrame};
 use crate::location::Location;
 use crate::log_files::CacheMode;
 use crate::log_reader::LogReader;
 use crate::scanner::LogItem;
-use crate::{Origin, Store};
+use crate::{Origin, Store, StoreError};
 
 /// A failed read is repeated after this many maintenance calls.
 const FAILURE_RETRY_CALL_COUNT: u64 = 15;
@@ -24,21 +26,25 @@ const MAX_GAP_RETRY_CALL_COUNT: u64 = 64;
 impl Store {
     /// Repeats the failed reads of at most one file, and the unreadable gaps of at most one.
     /// The caller holds the maintenance lock, which excludes compaction.
-    pub(crate) fn retry_reads(&self) -> io::Result<()> {
+    pub(crate) fn retry_reads(&self) -> Result<(), StoreError> {
         let file_with_gaps = self.select_overdue_file(|file| {
             let gaps = file.unreadable_gaps.as_mut()?;
             gaps.call_count += 1;
             gaps.call_count.checked_sub(gaps.retry_call_count)
         });
-        if let Some(file_number) = file_with_gaps {
-            self.retry_gaps(file_number);
-        }
+        let gap_result = file_with_gaps.map_or(Ok(()), |file_number| self.retry_gaps(file_number));
         let file_with_failure = self.select_overdue_file(|file| {
             let failure = file.read_failure.as_mut()?;
             failure.call_count += 1;
             failure.call_count.checked_sub(FAILURE_RETRY_CALL_COUNT)
         });
-        file_with_failure.map_or(Ok(()), |file_number| self.retry_failure(file_number))
+        file_with_failure.map_or(Ok(()), |file_number| self.retry_failure(file_number))?;
+        gap_result
+    }
+
+    /// The number of records that this process has indexed because their frames became readable again.
+    pub fn get_restored_record_count(&self) -> u64 {
+        self.catalog.read().damage.restored_record_count
     }
 
     /// The file for which `count_call` returns the longest delay.
@@ -94,14 +100,20 @@ impl Store {
         is_missing || is_readable(file_number, 0) || is_readable(last_number, last_offset)
     }
 
-    fn retry_gaps(&self, file_number: u32) {
+    fn retry_gaps(&self, file_number: u32) -> Result<(), StoreError> {
         let get_gaps = || (self.catalog.read().files.get(file_number)?.unreadable_gaps).clone();
         let Some(mut gaps) = get_gaps() else {
-            return;
+            return Ok(());
         };
-        let restore_record = |frame| self.restore_record(file_number, frame);
+        let mut addresses = BTreeSet::new();
+        let mut restore_record = |frame| {
+            addresses.extend(
+                self.restore_record(file_number, frame)
+                    .map(|id| id.address()),
+            );
+        };
         gaps.ranges = (gaps.ranges.into_iter())
-            .flat_map(|range| self.find_unreadable_gaps(file_number, range, restore_record))
+            .flat_map(|range| self.find_unreadable_gaps(file_number, range, &mut restore_record))
             .collect();
         gaps.ids.retain(|id| !self.contains_record(id));
         gaps.retry_call_count = gaps.call_count + gaps.call_count.min(MAX_GAP_RETRY_CALL_COUNT);
@@ -110,13 +122,28 @@ impl Store {
         catalog.files.update_file(file_number, |file| {
             file.unreadable_gaps = is_required.then_some(gaps);
         });
+        drop(catalog);
+        // A restored retraction can withdraw a stored record, and an append can race with `restore_record`.
+        self.remove_targets_among(self.index.list_entries_at(Vec::from_iter(addresses)))
     }
 
-    /// Indexes the record in `frame`, unless the index has a copy with at least its origin.
-    fn restore_record(&self, file_number: u32, frame: LogFrame) {
-        let Some(entry) = create_index_entry(file_number, &frame) else {
-            return;
+    /// Whether the store has a readable, matched retraction of the record in `frame`.
+    fn is_frame_withdrawn(&self, frame: &LogFrame) -> bool {
+        let LogEntry::Record { id, bytes, .. } = &frame.entry else {
+            return false;
         };
+        let subjects = (self.find_withdrawn_subjects(&BTreeSet::from([*id]))).unwrap_or_default();
+        !subjects.is_empty()
+            && Record::decode(bytes.clone()).is_ok_and(|it| subjects.contains(&it.subject()))
+    }
+
+    /// Indexes the record in `frame`, unless the index has a copy with at least its origin, or its
+    /// retraction. Returns its ID if it was indexed. The file is stale, so a compaction erases the others.
+    fn restore_record(&self, file_number: u32, frame: LogFrame) -> Option<IdPrefix> {
+        let entry = create_index_entry(file_number, &frame)?;
+        if self.is_frame_withdrawn(&frame) {
+            return None;
+        }
         let ids = [entry.id];
         let _id_guard = self.id_locks.lock_ids(&ids);
         let _writer = self.lock_writer();
@@ -124,11 +151,14 @@ impl Store {
         let is_superseded = |stored: Location| {
             stored.origin() == Origin::Own || Self::get_origin(&entry) == Origin::Replica
         };
-        if !catalog.get_location(&ids[0]).is_some_and(is_superseded) {
-            catalog.apply_frame(file_number, &frame);
-            catalog.index_staged_records();
-            catalog.damage.event_count += 1;
+        if catalog.get_location(&ids[0]).is_some_and(is_superseded) {
+            return None;
         }
+        catalog.apply_frame(file_number, &frame);
+        catalog.index_staged_records();
+        catalog.damage.event_count += 1;
+        catalog.damage.restored_record_count += 1;
+        Some(ids[0])
     }
 
     /// Reads the items that start in `range` from the disk, and passes the frames to `handle_frame`.
@@ -136,7 +166,7 @@ impl Store {
         &self,
         file_number: u32,
         range: Range<u64>,
-        handle_frame: impl Fn(LogFrame),
+        mut handle_frame: impl FnMut(LogFrame),
     ) -> Vec<Range<u64>> {
         let file_length = self.catalog.read().files.get_length(file_number);
         let reader = LogReader::open(&self.log_files, file_number, CacheMode::Uncached);

@@ -9,6 +9,7 @@ use lumen_sync::IndexEntry;
 
 use crate::catalog::{FileTable, create_index_entry};
 use crate::frame::{LogEntry, LogFrame};
+use crate::location::Location;
 use crate::log_files::{CacheMode, LogFiles};
 use crate::log_reader::LogReader;
 use crate::parallel::{get_thread_count, map_in_parallel};
@@ -32,7 +33,36 @@ pub(crate) enum ReplayItem {
     UnreadableGap(Range<u64>, Option<Vec<IdPrefix>>),
 }
 
+/// Ignores `tail_ids` if it contradicts an intact frame, because it then describes another log.
 pub(crate) fn read_items(
+    log_files: &LogFiles,
+    tail_ids: &TailIds,
+    file_number: u32,
+    range: Range<u64>,
+) -> Vec<ReplayItem> {
+    let items = scan_items(log_files, tail_ids, file_number, range.clone());
+    let is_named_gap = |item: &ReplayItem| {
+        matches!(
+            item,
+            ReplayItem::DamagedFrames(..) | ReplayItem::UnreadableGap(_, Some(_))
+        )
+    };
+    let is_contradicted = |item: &ReplayItem| match item {
+        ReplayItem::Records(entries, _) => entries.iter().any(|entry| {
+            tail_ids.contradicts_frame(
+                file_number,
+                (Location::from_entry(entry).offset(), entry.id),
+            )
+        }),
+        _ => false,
+    };
+    if items.iter().any(is_named_gap) && items.iter().any(is_contradicted) {
+        return scan_items(log_files, &TailIds::default(), file_number, range);
+    }
+    items
+}
+
+fn scan_items(
     log_files: &LogFiles,
     tail_ids: &TailIds,
     file_number: u32,

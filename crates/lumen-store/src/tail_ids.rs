@@ -5,8 +5,9 @@
 //!
 //! Each durable commit adds an entry: file number, start offset, end offset and record count (u32 each),
 //! the frame offset (u32) and ID prefix of each record, and a CRC-32. Integers are little-endian. No commit
-//! waits for an fsync of the file, so entries can be missing. Those that exist are true, because a start
-//! removes the entries of the offsets that the log will use again.
+//! waits for an fsync of the file, so entries can be missing. A start removes the entries of the offsets
+//! that the log will use again. An earlier release does not, so replay compares the entries with the intact
+//! frames before it trusts them.
 
 use std::io;
 use std::ops::Range;
@@ -121,6 +122,18 @@ impl TailIds {
             end_offset = commit.range.end.min(gap.end);
         }
         (end_offset, ids)
+    }
+
+    /// Whether an entry covers the offset of the intact frame `record`, and does not list it.
+    pub fn contradicts_frame(&self, file_number: u32, record: FrameId) -> bool {
+        let index = (self.0).partition_point(|commit| {
+            (commit.file_number, commit.range.end) <= (file_number, record.0)
+        });
+        self.0.get(index).is_some_and(|commit| {
+            commit.file_number == file_number
+                && commit.range.contains(&record.0)
+                && commit.records.binary_search(&record).is_err()
+        })
     }
 
     /// Blocks. Durably removes everything but the entries up to `end_position`, the end of the recovered log.

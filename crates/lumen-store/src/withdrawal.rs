@@ -289,7 +289,7 @@ impl Store {
     }
 
     /// `entries` are in address order.
-    fn remove_targets_among(
+    pub(crate) fn remove_targets_among(
         &self,
         entries: impl IntoIterator<Item = IndexEntry>,
     ) -> Result<(), StoreError> {

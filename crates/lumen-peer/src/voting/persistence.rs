@@ -78,15 +78,7 @@ impl Voting {
         });
         recovery_times.latest = recovery_times.latest.max(has_recovery.into());
         // A log file that was absent during a recovery may have returned, with records that it abandoned.
-        for (range, history) in ledger.histories().clone().iter() {
-            if history
-                .branches()
-                .keys()
-                .any(|lineage| lineage.is_recovery())
-            {
-                ledger.require_spread(range);
-            }
-        }
+        ledger.require_spread_after_recoveries();
         let state = VotingState {
             voter: VoterState::new(ledger, own_record.incarnation),
             damaged_ranges: Default::default(),
@@ -148,6 +140,19 @@ impl Voting {
             Ok(())
         };
         self.environment.run_state_file_job(write_file).await
+    }
+
+    /// Moves the damage that the store's replay has found into the durable ledger. Until then, another
+    /// start would report it on the whole ring.
+    pub async fn persist_replay_damage(self: &Arc<Self>) -> Result<(), StoreError> {
+        if self.lock_state().damage_count == 0 {
+            return Ok(());
+        }
+        self.persist_state().await?;
+        let store = self.store.clone();
+        (self.environment.executor)
+            .run_disk_job(move || store.sync_damage_flag())
+            .await
     }
 
     /// Returns whether the ledger is durable. Until then, the store reports its damage at each start.

@@ -4,6 +4,7 @@ use lumen_core::{AddressRange, Timestamp, VerifiedRecord};
 use lumen_sim::disk::{CrashKind, SimulatedDisk};
 use lumen_store::{Origin, Store, WriteState};
 
+use crate::retractions::sign_retractions;
 use crate::support::*;
 
 const LOG_FILE_BYTES: u64 = 1 << 20;
@@ -249,4 +250,26 @@ fn receipt_after_a_truncation_survives_a_restart() {
     store.mark_saved(&writes, Timestamp(1)).unwrap();
     let statistics = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES).get_statistics();
     assert_eq!(statistics.pending_write_count, 0);
+}
+
+#[test]
+fn withdrawn_records_stay_withdrawn_when_either_frame_becomes_readable() {
+    let targets = create_records(0..50, 300);
+    let retractions = sign_retractions(&targets);
+    for (earlier, later) in [(&targets, &retractions), (&retractions, &targets)] {
+        let disk = SimulatedDisk::new(0);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        store.append_records(earlier, Origin::Replica).unwrap();
+        disk.kill_process();
+        disk.set_unreadable_range(FIRST_LOG_NAME, 4096..8192);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        assert!(read_all_ids(&store).len() < earlier.len());
+        store.append_records(later, Origin::Replica).unwrap();
+        store.run_maintenance().unwrap();
+        disk.set_unreadable_range(FIRST_LOG_NAME, 0..0);
+        run_read_retries(&store);
+        assert_holds_exactly(&store, &retractions);
+        let has_payload = |content: &[u8]| content.windows(300).any(|it| it == [b'x'; 300]);
+        assert!(!disk.read_files().values().any(|it| has_payload(it)));
+    }
 }

@@ -14,7 +14,13 @@ const SECTOR_BYTES: usize = 512;
 
 /// A killed store with 20 records in its snapshot, and 30 in 10 later commits.
 fn create_killed_store() -> (SimulatedDisk, Vec<VerifiedRecord>) {
-    let (disk, records) = (SimulatedDisk::new(0), create_records(0..50, 100));
+    create_killed_store_at(0)
+}
+
+/// Like [`create_killed_store`], with timestamps from `start_us`.
+fn create_killed_store_at(start_us: i64) -> (SimulatedDisk, Vec<VerifiedRecord>) {
+    let disk = SimulatedDisk::new(0);
+    let records = create_records(start_us..start_us + 50, 100);
     let store = open_store(&disk, LOG_FILE_BYTES);
     store
         .append_records(&records[..20], Origin::Replica)
@@ -43,7 +49,10 @@ fn check_named_losses(store: &Store, records: &[VerifiedRecord]) -> bool {
     let mut missing_ids = BTreeSet::from_iter(collect_ids(records));
     missing_ids.retain(|id| !store.contains_record(id));
     let is_named = ranges != [AddressRange::FULL];
-    assert!(!is_named || BTreeSet::from_iter(lost_ids) == missing_ids);
+    assert!(
+        !is_named || BTreeSet::from_iter(lost_ids) == missing_ids,
+        "the store names other records than it has lost"
+    );
     is_named
 }
 
@@ -136,4 +145,26 @@ fn read_error_at_unknown_records_is_damage_only_if_it_outlasts_two_starts() {
             Vec::from_iter(is_lasting.then_some(AddressRange::FULL))
         );
     }
+}
+
+/// Zeroes the sectors at `offsets` of a log whose `tail.ids` describes other records at the same offsets.
+fn check_stale_id_file(offsets: impl Iterator<Item = usize>) {
+    let stale_content = create_killed_store().0.read_files()[TAIL_IDS_NAME].clone();
+    let (disk, records) = create_killed_store_at(100);
+    let file = disk.mount().open_file(TAIL_IDS_NAME).unwrap();
+    file.write_all_at(&stale_content, 0).unwrap();
+    let length = get_length(&disk, FIRST_LOG_NAME);
+    (offsets.take_while(|offset| *offset < length)).for_each(|offset| zero_sector(&disk, offset));
+    check_named_losses(&open_store(&disk, LOG_FILE_BYTES), &records);
+}
+
+#[test]
+fn stale_id_file_names_no_loss() {
+    check_stale_id_file([8192].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "the store names other records than it has lost")]
+fn known_issue_stale_id_file_is_trusted_if_no_listed_frame_is_intact() {
+    check_stale_id_file((SECTOR_BYTES..).step_by(SECTOR_BYTES));
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{AddressRange, VerifiedRecord};
+use lumen_core::{AddressRange, ChunkState, VerifiedRecord};
+use lumen_peer::PeerConfig;
 use lumen_peer::reads::ReadError;
 use lumen_peer::ring_recovery::RecoveryOptions;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
@@ -283,4 +284,35 @@ fn returning_peer_whose_slice_shrinks_is_complete_only_after_it_has_delivered_it
         })
     };
     assert_eq!([Origin::Own, Origin::Replica].map(count_denials), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the restarted author is complete")]
+fn known_issue_author_with_full_voters_stays_partial_after_a_restart_in_a_recovered_range() {
+    run_simulation(1, async |simulation| {
+        start_ring(&simulation, 6).await;
+        let peers = simulation.get_peers();
+        let author = &peers[0];
+        let set_quota = |config: &mut PeerConfig| config.store.quota_bytes = 4_000_000;
+        simulation.add_configured_peers(3, set_quota).await;
+        sleep(SETTLING_DURATION).await;
+        peers[1..].iter().for_each(SimulatedPeer::kill);
+        sleep(SETTLING_DURATION).await;
+        author.force_recovery().await;
+        sleep(SETTLING_DURATION).await;
+        for batch in simulation.create_records(300, 20_000).chunks(100) {
+            let batch = Vec::from_iter(batch.iter().map(|record| record.bytes().clone()));
+            let write = async move |peer: lumen_peer::Peer| {
+                peer.write_records(batch, Duration::from_secs(3)).await
+            };
+            author.call_peer(write).await.unwrap().unwrap();
+        }
+        sleep(SETTLING_DURATION).await;
+        let is_complete = || author.peer().get_status().state == ChunkState::Complete;
+        assert!(is_complete() && author.peer().get_status().pending_write_count > 0);
+        author.kill();
+        author.start().await;
+        sleep(SETTLING_DURATION).await;
+        assert!(is_complete(), "the restarted author is complete");
+    });
 }

@@ -110,3 +110,63 @@ fn log_file_that_returns_after_a_recovery_is_spread_before_its_peer_is_complete(
         assert_majorities_have(&simulation, &new_peers, &hidden_records);
     });
 }
+
+#[test]
+fn records_that_become_readable_after_a_recovery_are_spread() {
+    run_simulation(31, async |simulation| {
+        start_ring(&simulation, 7).await;
+        let peers = simulation.get_peers();
+        let (survivors, lost) = peers.split_at(2);
+        survivors.iter().for_each(SimulatedPeer::kill);
+        let hidden_records = simulation.create_records(100, 100);
+        lost[0].save_records(&hidden_records).await;
+        sleep(SETTLING_DURATION).await;
+        lost.iter().for_each(SimulatedPeer::kill);
+        let holder = &lost[1];
+        let length = holder.disk().read_files()[LOG_NAME].len();
+        (holder.disk()).set_unreadable_range(LOG_NAME, length - 16_384..length - 8192);
+        for peer in survivors.iter().chain([holder]) {
+            peer.start().await;
+        }
+        sleep(SETTLING_DURATION).await;
+        survivors[0].force_recovery().await;
+        let new_peers = simulation.add_peers(8).await;
+        sleep(SETTLING_DURATION).await;
+        let mut abandoned_records = hidden_records;
+        abandoned_records.retain(|record| !holder.has_record(record.id()));
+        holder.disk().set_unreadable_range(LOG_NAME, 0..0);
+        let has_returned = || holder.count_missing_records(&abandoned_records) == 0;
+        (simulation.wait_until(
+            "the records are readable",
+            10 * SETTLING_DURATION,
+            has_returned,
+        ))
+        .await;
+        sleep(Duration::from_secs(1)).await;
+        let is_complete = || holder.peer().get_status().state == ChunkState::Complete;
+        (simulation.wait_until("the holder is complete", SETTLING_DURATION, is_complete)).await;
+        assert_majorities_have(&simulation, &new_peers, &abandoned_records);
+    });
+}
+
+#[test]
+fn kill_just_after_a_start_with_named_damage_needs_no_recovery() {
+    run_simulation(13, async |simulation| {
+        let records = start_ring(&simulation, 8).await;
+        sleep(SETTLING_DURATION / 2).await;
+        let peers = simulation.get_peers();
+        for peer in &peers[1..] {
+            peer.kill();
+            let file = peer.disk().mount().open_file(LOG_NAME).unwrap();
+            file.write_all_at(&[0; 4096], 4096).unwrap();
+        }
+        for peer in &peers[1..] {
+            peer.start().await;
+            peer.kill();
+        }
+        futures::future::join_all(peers[1..].iter().map(SimulatedPeer::start)).await;
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 8);
+        assert_exact_reads(&simulation, &peers[1], &records).await;
+    });
+}

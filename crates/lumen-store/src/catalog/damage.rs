@@ -26,6 +26,8 @@ pub(crate) struct Damage {
     pub reported_count: u64,
     /// The highest `reported_count` whose consequences the peer has made durable.
     pub acknowledged_count: u64,
+    /// The number of records that were indexed because their frames became readable again.
+    pub restored_record_count: u64,
 }
 
 impl Damage {

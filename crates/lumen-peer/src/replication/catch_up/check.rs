@@ -222,13 +222,18 @@ impl QuorumCheck {
     /// a recovery has not collected.
     async fn spread_records(&self, ranges: &[AddressRange]) {
         let voting = &self.replication.services.voting;
+        let store = &self.replication.services.store;
+        let restored_count = store.get_restored_record_count();
         let mut tally = voting.create_tally(Rule::Read, ranges);
         let ask = |peer: Arc<PeerRecord>, ranges, known_histories| async move {
             let range = self.find_round_range(ranges)?;
             (run_spread_round(&self.replication, &peer, range, known_histories).await).ok()
         };
         voting.collect_votes(&mut tally, ask).await;
-        voting.update_state(|state| state.finish_spread(&tally));
+        // The rounds may have missed a record that was restored meanwhile.
+        if store.get_restored_record_count() == restored_count {
+            voting.update_state(|state| state.finish_spread(&tally));
+        }
     }
 
     /// Whether `sketch` has shown a backlog in `range`, so that the slice has reset a lagging range. A
