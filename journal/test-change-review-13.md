@@ -78,10 +78,25 @@ By reading the diffs up to 08918807. New tests that replace none were not judged
 | The large tests of overloads | They must pass now, with unchanged bodies, but only with a release build. |
 | The import's notes for private rows, and its question on a second computer | The old assertions stated a false "Dropped" or a leak. Each keeps its counts. |
 | `ownership_model`, `withdrawal_model` | Each permits one more question, which a fix of a leak or a loss requires. No seed or limit is gone. |
-| The order of day and month | The old cases let a time of publication decide. The new test tries 8,640 of them. |
+| The order of day and month | The old cases let a time of publication decide. The new test tries every minute of a day; see below for midnight. |
 | `cursor_reports_the_withdrawals…` | The old case and a new one |
 | Two tests of peers without TCP | The same assertions. A port that is closed from the start has a new test. |
 | Read errors during a replay | Stricter about the damaged ranges. They allow two failed starts, which is the documented cost. |
 | The scrub's rate | Replaced by tests of the new rates. |
 | `full_disk_is_compacted…` | As strict: the stored part of a refused batch must survive, and does not count toward the 170 records. |
 | Expected failures that now must pass | Their assertions are unchanged or more exact. |
+
+## Tests that changed after 08918807
+
+A second reviewer, a model that wrote none of these changes, read the diffs up to 1eb72b92 and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `offline_replacement_keeps_an_unsaved_record…` | **Weaker:** it is an expected failure, because [its fix lost saved records](bugs/offline-replacement-publishes-replaced-row.md) and was undone. A new test covers that loss. The expected failure lacks the old case of an unpaired edit, and the check of the remaining rows. |
+| `growing_file_is_asked_at_most_once…` | Stricter about needless questions, and **weaker** about a leak: a withdrawn row's short key asks nothing now. [That fix refused unrelated files](bugs/import-short-key-leaks.md) and was undone. The leak has an expected failure. |
+| `no_time_of_publication_decides_the_date_order` | **Weaker** by one of 2,880 times, midnight UTC, which has an expected failure. An imported date has the same timestamp, so no reader can tell them apart. It also tries periods now. |
+| `date_column_is_iso_8601…` | 3 cases at midnight UTC expect their earlier, exact dates, for that reason. 5 cases are new. |
+| `row_from_another_computer_is_noticed_despite_a_valid_stamp` | Stricter: the first command must leave the stamp valid, or the added offline import fails. |
+| `cursor_reports_the_withdrawals…` | Stricter: a refused run must not advance the cursor. |
+| `check_named_losses` | The same condition, with a message |
+| `known_issue_peer_without_reassembly…` | Rightly deleted: a peer of another wire version exchanges no packets that need reassembly. |

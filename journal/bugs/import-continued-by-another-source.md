@@ -11,3 +11,5 @@
 **Cost.** An unfinished import of an earlier release with a reused source is continued only by the same rows.
 
 **Test.** `only_its_own_source_continues_an_unfinished_replacement`.
+
+**Open,** from the same tester and without a test. Equal rows continue an import in any dataset, so a renamed copy ends a deferred `--replace` whose old record it cannot withdraw. The fix above leaves that rule unchanged (by reading).

@@ -23,3 +23,5 @@ The shorter delay puts more transmissions into every such timeout. The last fail
 **Cost.** On a lossy link, a dead peer gets up to 4 times the retransmissions, within the budget.
 
 **Tests.** `heavy_packet_loss_does_not_empty_the_retry_budget` and `repaired_losses_earn_retries_except_in_an_overload`.
+
+**Open,** by reading and without a test. A background retry needs over 50 of the 100 tokens, so it starves for as long as foreground retries keep fewer.

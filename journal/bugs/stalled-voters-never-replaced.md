@@ -22,3 +22,5 @@ A recovery now passes over such a holder only if its ballot is empty, and otherw
 **Cost.** No I/O, and no further wake-up: the check shares the maintenance tick. A disk that takes over 10 s for one write causes a change of voters. In an idle ring, stalls within 5 minutes count as simultaneous.
 
 **Tests.** The simulations in `unwritable_voters.rs`, and `test_voters_with_stalled_disks_are_replaced` with real processes.
+
+**A probe hid an unwritable `voters.state`,** as the recovery tester saw twice on real processes: the peer listed no problem while its range had no quorum. A probe stored the file itself, so the monitored loop never ran. A failed probe now wakes that loop.

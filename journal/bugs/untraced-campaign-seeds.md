@@ -11,7 +11,7 @@
 
 Any change of behavior alters a seed's timing, so a pass shows no fix. Replay those three at 0f20243.
 
-**Tests.** `known_issue_catch_up_lacks_a_record_after_a_long_partition` and `known_issue_request_does_not_end_beside_slow_links`. The other three have none.
+**Tests.** The last two seeds had expected failures. The other three had none.
 
 **Closed: the code is gone.** At 0f20243, the crate `lumen-completeness` decided between `not_found` and `unavailable`. Voter quorums replaced it, and f5150baf deleted it. The checker judges both symptoms in every seed.
 The first three seeds pass in 0.4.0, and the other two are regression seeds.

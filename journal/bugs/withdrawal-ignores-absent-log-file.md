@@ -11,3 +11,5 @@
 **Cost.** After real damage, the user must dismiss the loss and repeat the command.
 
 **Test.** `dataset_is_not_reported_as_withdrawn_while_its_pending_records_can_return`.
+
+**Open,** from the same tester and without a test. After the file has returned and all rows are saved, `unfinished_import` stays until the import is repeated or dismissed.

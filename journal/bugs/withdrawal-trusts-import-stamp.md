@@ -24,7 +24,7 @@ And the file `unlogged-records-v1` keeps the second fact apart from the stamp. A
 **Cost.** One listing of the ring for `--replace`, `withdraw --dataset` and each import with private rows, before anything is withdrawn. It was not measured; an [export by author](../../docs/performance.md#queries) takes about 5 s among 1,000 real peers. A network that has just failed delays it until the listing gives up.
 With the marker, each import reads all own records.
 
-**What remains.** A backup that an earlier commit restored has left no marker. After a rollback, the options and withheld rows of that time are lost.
+**What remains.** An offline command can leave another computer's row public, and after its note no problem is listed. A backup that an earlier commit restored has left no marker. After a rollback, the options and withheld rows of that time are lost.
 
 **Tests.** `row_from_another_computer_is_noticed_despite_a_valid_stamp`, `row_from_another_computer_is_noticed_after_a_backup_has_made_it_an_own_record`, `own_record_that_an_outdated_log_lacks_is_noticed_after_the_stamp_is_renewed`, and `own_withdrawals_leave_the_stamp_valid` against needless searches.
 
