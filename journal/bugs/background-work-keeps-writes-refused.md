@@ -35,3 +35,13 @@ Those runs do not compare: other work on the host changed the same ring's normal
 ## What stands in the way
 
 A saturated ring removes the other half of a partition from its views only after 70 s, because a suspicion lasts up to 58 s there. Until then every request tries dead peers. A profile of that phase is flat.
+
+**Measured later on idle cores** (real processes, release builds). da8844b4 and a2d7dc1c alternated 3 times, each with 9 simultaneous rings of 320 peers whose cores were 28 to 44% busy. The commits differ by over 30 changes, so this does not isolate the fix.
+
+| Trigger | Normal after, median (range): before; after | Refused writes, median | Writes that missed their copies |
+|---|---|---|---|
+| Mass return | 25 s (20 to 30); 20 s (10 to 70) | 237; 143 | 0; 0 |
+| Partition | 35 s (30 to 45); 45 s (35 to 100) | 523; 655 | 3; 7 |
+| Burst | 5 s; 5 s (5 to 10) | 2,333; 2,518 | 0; 0 |
+
+No gain shows, and the partition leans slower. All the worst values are from one run, for an unknown cause. A comparison with the fix's parent, on cores that are 60% busy, would decide whether to undo it.

@@ -223,6 +223,7 @@ impl Router {
         if matches!(self.first_contact, FirstContact::Unknown) && !addresses.is_empty() {
             (self.introducers.next_trial_at).get_or_insert(now + FIRST_REQUEST_DELAY);
         }
+        self.ping_farther_peers(now, addresses);
         for address in addresses.iter().take(MAX_CANDIDATES).rev() {
             let public_peer = (address.socket_addresses.first())
                 .filter(|_| address.is_public)

@@ -12,7 +12,7 @@ use super::links::is_local_address;
 use super::packet::{RouterFrame, RouterToken, are_tokens_equal};
 use super::routes::AttemptBackoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, Trust};
-use crate::align_deadline;
+use crate::{PeerAddress, align_deadline};
 
 /// The bound on the own addresses that are advertised.
 const MAX_OWN_ADDRESSES: usize = 4;
@@ -22,6 +22,8 @@ const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 /// long, and no report has confirmed it. An introducer that no longer reaches it reports twice in that time.
 const CONTRADICTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_OBSERVERS: usize = 4;
+/// Allows for one lost ping.
+const MAX_FARTHER_PEER_COUNT: usize = 2;
 /// A check fails once this many of its requests were received and caused no dial-back. The
 /// repetition of a successful check needs twice as many.
 const FAILED_REQUEST_COUNT: u32 = 3;
@@ -358,6 +360,22 @@ impl Router {
         let backoff = &mut measurement.extra_report_backoff;
         (is_due || (improves_measurement && backoff.try_start_attempt(now, RESPONSE_TIMEOUT)))
             && !self.is_relay
+    }
+
+    /// Asks public peers in `addresses` for a report if they are farther than all observers. A peer that
+    /// is public only within its site gets no packet of theirs until it has sent one.
+    pub(super) fn ping_farther_peers(&mut self, now: Instant, addresses: &[PeerAddress]) {
+        let measurement = &self.measurement;
+        let (Some(own), Some(true)) = (measurement.observed_address, measurement.is_public) else {
+            return;
+        };
+        let distance = measurement.distance;
+        let farther_peers = (addresses.iter().filter(|it| it.is_public))
+            .filter_map(|it| Some((it.peer_id, *it.socket_addresses.first()?)))
+            .filter(|(_, address)| Distance::between(own, *address) > distance);
+        for (peer_id, address) in farther_peers.take(MAX_FARTHER_PEER_COUNT) {
+            self.send_direct_ping(now, peer_id, Link::Udp(address));
+        }
     }
 
     /// Records that `peer_id` has received a ping over TCP from `ip`. Returns a request for a datagram.
