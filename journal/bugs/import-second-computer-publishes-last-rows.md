@@ -12,3 +12,5 @@ At first, a key with unknown withdrawals then got two questions about the same r
 **Test.** `second_computer_asks_once_about_the_last_rows_of_an_edited_file`. Three tests that appended a row on a second computer now pass `--forget withheld-rows`.
 
 **Cost.** One question for each extended file on a new computer. An upgraded peer has the history and the log of its imports, so it asks no more than before.
+
+**Open: a refuted stamp is kept.** The last tester, a model, showed on real processes that a plain import publishes another computer's row again right after a `--replace` had found it. `create_plan` keeps the stamp so that offline imports go on. No fix was tried, and it has no test.

@@ -27,3 +27,6 @@ The test is `replacement_keeps_a_record_whose_row_is_pending_under_another_key`.
 **A fourth case,** found by the import tester, a model, on real processes. A private row had taken the row number of another record, which was withdrawn at once while its new version was pending.
 Only equal cells, a UUID, a URI or a serial number now exempt a record from the wait: `offline_replacement_keeps_a_record_whose_short_key_a_private_row_has_taken`.
 The cost is that an edited private row with a short key waits too. **Open:** nothing identifies the record of a renumbered private row, so it stays public until the command is repeated online: `known_issue_offline_replacement_defers_a_renumbered_private_row`.
+
+**Open: long row numbers.** The last tester, a model, repeated the renumbered case with keys from 1000001 on real processes, and lost 135 of 2,399 observations. `is_proven_private` takes such a serial number as proof.
+Only a UUID or equal cells should count; an edited private row with a serial number would then wait too. That was not tried. Test: `known_issue_offline_replacement_withdraws_a_record_whose_long_number_a_private_row_has_taken`.

@@ -81,3 +81,17 @@ fn one_seed_replays_exactly() {
     assert!(history == replay, "the replay differs");
     assert!(history != other_history, "the seed has no effect");
 }
+
+/// The seed must have no other violation, because it is also a regression seed.
+#[test]
+#[should_panic(expected = "a write has missed its 4 copies")]
+fn known_issue_write_misses_its_copies_under_packet_loss_and_full_disks() {
+    let scenario = Scenario::from_fault_kinds(200_553, &Fault::ALL[..27]);
+    let violations = check_history(&scenario.record_history()).violations;
+    let is_late_copy = |message: &str| message.contains("is on 3 machines");
+    assert!(
+        violations.len() <= 1 && violations.iter().all(|it| is_late_copy(&it.message)),
+        "{violations:?}"
+    );
+    assert!(violations.is_empty(), "a write has missed its 4 copies");
+}

@@ -280,13 +280,18 @@ async fn offline_replacement_keeps_a_saved_record_that_a_backup_has_made_pending
 
 /// Deletes the first row offline and marks the third as private, whose key is then that of the second.
 /// Returns the export after the reconnection.
-async fn replace_renumbered_rows() -> Result<String> {
+async fn replace_renumbered_rows(key_prefix: &str) -> Result<String> {
     let importer = Importer::start().await?;
     let header = "occurrenceID,species,sensitive";
-    let table = format!("{header}\n1,Heron,no\n2,Coot,no\n3,Eagle,no\n4,Swan,no\n");
+    let create_table = |rows: &[&str]| {
+        let lines =
+            (rows.iter().zip(1..)).map(|(row, number)| format!("{key_prefix}{number},{row}\n"));
+        format!("{header}\n{}", String::from_iter(lines))
+    };
+    let table = create_table(&["Heron,no", "Coot,no", "Eagle,no", "Swan,no"]);
     importer.assert_new_count("a.csv", &table, 4);
     importer.run_command(0, "pause");
-    let table = format!("{header}\n1,Coot,no\n2,Eagle,yes\n3,Swan,no\n");
+    let table = create_table(&["Coot,no", "Eagle,yes", "Swan,no"]);
     let mut command = importer.build_import("a.csv --replace --private-rows drop", &table);
     assert_failure(&mut command, 4, "Still public");
     importer.run_command(0, "resume");
@@ -297,14 +302,29 @@ async fn replace_renumbered_rows() -> Result<String> {
 #[tokio::test]
 async fn offline_replacement_keeps_a_record_whose_short_key_a_private_row_has_taken() -> Result<()>
 {
-    assert_eq!(replace_renumbered_rows().await?.matches("Coot").count(), 2);
+    assert_eq!(
+        replace_renumbered_rows("").await?.matches("Coot").count(),
+        2
+    );
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the record was withdrawn before its new version was saved")]
+async fn known_issue_offline_replacement_withdraws_a_record_whose_long_number_a_private_row_has_taken()
+ {
+    let rows = replace_renumbered_rows("100000").await.unwrap();
+    assert_eq!(
+        rows.matches("Coot").count(),
+        2,
+        "the record was withdrawn before its new version was saved"
+    );
 }
 
 #[tokio::test]
 #[should_panic(expected = "the private row is public")]
 async fn known_issue_offline_replacement_defers_a_renumbered_private_row() {
-    let rows = replace_renumbered_rows().await.unwrap();
+    let rows = replace_renumbered_rows("").await.unwrap();
     assert!(!rows.contains("Eagle"), "the private row is public");
 }
 
