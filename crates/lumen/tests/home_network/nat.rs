@@ -150,6 +150,11 @@ async fn network_without_a_relay_serves_every_kind_of_peer() -> Result<()> {
         }
     }
 
+    // The ring is seconds old, and fewer voters need not survive two losses.
+    for peer in &peers {
+        peer.wait_for_status(TIMEOUT, |status| status.min_voter_count == kinds.len())
+            .await?;
+    }
     // The write needs 3 of the other 4 peers.
     peers[..2].iter_mut().for_each(PeerProcess::kill);
     check_recovery(&peers[5], 6000, "two of three public peers lost").await
