@@ -7,3 +7,4 @@
 **Cause.** The last two peers were not yet named. Why naming took that long, and whether 0.3.0 is faster, was not traced.
 
 **Test.** That test is about NAT traversal, and had assumed 7 voters. It now waits for them before the kills, with the same assertions. No test shows the window itself.
+A reviewer, a model, judged the test weaker: it no longer catches slow naming, or a lost quorum right after restarts.

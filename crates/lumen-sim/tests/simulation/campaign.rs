@@ -88,7 +88,8 @@ fn one_seed_replays_exactly() {
 fn known_issue_write_misses_its_copies_under_packet_loss_and_full_disks() {
     let scenario = Scenario::from_fault_kinds(200_553, &Fault::ALL[..27]);
     let violations = check_history(&scenario.record_history()).violations;
-    let is_late_copy = |message: &str| message.contains("is on 3 machines");
+    let is_late_copy =
+        |message: &str| message.contains("is on 3 machines, although 3 others have room");
     assert!(
         violations.len() <= 1 && violations.iter().all(|it| is_late_copy(&it.message)),
         "{violations:?}"
